@@ -187,6 +187,18 @@ TEST_F(RolloutTest, AVmGoesToAHostThatIsBackRatherThanToOneThatIsOnlyReportedDon
   }
 }
 
+TEST_F(RolloutTest, ItSaysWhetherAReadyHostAwaitsAWorkerALeaseOrItsOwnReturn) {
+  add_fleet(3, 1, 0);
+  start("max_hosts: 1");
+  EXPECT_THAT(shown().waiting_for(), HasSubstr("workers to take"));
+  host(take("lease_ms: 20000").host()).go_silent();
+  wait(15s);
+  EXPECT_THAT(shown().waiting_for(), HasSubstr("leases to end"));
+  wait(10s);
+  EXPECT_THAT(shown().waiting_for(), HasSubstr("h0 to return"));
+  EXPECT_EQ(hosts_in("READY").at(0).worker(), "");
+}
+
 TEST_F(RolloutTest, ItSaysHowLongItHasLeftOnlyWhileItKeepsItsPace) {
   add_fleet(20, 1, 0);
   start("max_hosts: 2");

@@ -6,6 +6,8 @@
 
 #include <bitset>
 
+#include "migration/ownership/record.h"
+
 namespace baton::control {
 namespace {
 
@@ -27,8 +29,9 @@ Duration notice_left(const Vm& vm, uint64_t announced_at, const Context& context
 }
 
 Duration wait_since(const Vm& vm, uint64_t announced_at, const v1::Overrides& overrides, const Context& context) {
-  // One that has failed to start has no guest to disturb.
-  if (!vm.record.has_policy() || overrides.emergency() || !vm.record.start_failures().empty()) return {};
+  if (!vm.record.has_policy() || overrides.emergency()) return {};
+  // There is no guest to disturb.
+  if (!vm.record.start_failures().empty() || migration::is_powered_off(vm.record)) return {};
   const Duration notice = notice_left(vm, announced_at, context);
   return notice + until_open(vm.record.policy(), context.wall_ms() + to_ms(notice));
 }

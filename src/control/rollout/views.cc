@@ -29,6 +29,22 @@ v1::Rollout::Counts counts_by(auto count) {
   return counts;
 }
 
+std::string wait_for_ready_hosts(const Rollout& rollout, const Context& context) {
+  std::vector<std::string> away;
+  for (const std::string& name : rollout.hosts_in[RolloutHost::READY]) {
+    if (lease_left(rollout.step(name), context.clock) > 0s) continue;
+    if (context.fleet.hosts().at(name).up()) return "workers to take the ready hosts";
+    away.push_back(name);
+  }
+  if (away.empty()) return "workers to report their hosts, or for their leases to end";
+  return fmt::format("{}{} to return or be reported failed: ready, but not up", away.front(),
+                     away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "");
+}
+
+bool is_slow_to_answer(const RolloutStep& step, const ClusterClock& clock) {
+  return step.record.awaits_agent() && clock.since(step.record.reported_at()) >= kTimeToAnswer;
+}
+
 // It also sets `awaits_tenants`.
 std::string wait_of(const Rollout& rollout, v1::Rollout& view, const Context& context, SpareRoom& spare_room) {
   if (rollout.is_over()) return "";
@@ -38,7 +54,7 @@ std::string wait_of(const Rollout& rollout, v1::Rollout& view, const Context& co
   if (view.state() == v1::Rollout::PAUSED) return "an operator to resume it";
   std::vector<const Host*> away = hosts_not_back(rollout, context.fleet);
   std::erase_if(away, [&](const Host* host) {
-    return host->up() && context.clock.since(rollout.step(host->name).record.reported_at()) < kTimeToAnswer;
+    return host->up() && !is_slow_to_answer(rollout.step(host->name), context.clock);
   });
   if (!away.empty()) {
     return fmt::format("{}{} to return or be fenced: done, but {}", away.front()->name,
@@ -47,7 +63,7 @@ std::string wait_of(const Rollout& rollout, v1::Rollout& view, const Context& co
   }
   const v1::Rollout::Counts& counts = view.counts();
   if (counts.emptying() > 0) return "";
-  if (counts.ready() > 0) return "workers to maintain the ready hosts";
+  if (counts.ready() > 0) return wait_for_ready_hosts(rollout, context);
   if (counts.pending() == 0) return counts.blocked() > 0 ? "its blocked hosts" : "";
   size_t tried = 0;
   const Vm* not_due = nullptr;
@@ -136,9 +152,10 @@ RolloutHost RolloutViews::host(const Rollout& rollout, const std::string& name) 
   view.set_reason(step.record.reason());
   view.set_drain(step.record.drain());
   view.set_worker(step.record.worker());
-  if (step.record.awaits_agent() && host.in_service()) view.set_reason("its agent has yet to answer");
+  if (is_slow_to_answer(step, context.clock) && host.in_service()) view.set_reason("its agent has yet to answer");
   if (view.state() != RolloutHost::EMPTYING && view.state() != RolloutHost::READY) return view;
   const Duration left = lease_left(step, context.clock);
+  if (left == 0s) view.clear_worker();
   view.set_reason(left > 0s ? "its worker's lease ends in " + to_string(left) + ", unless renewed"
                             : why_not_safe_to_reboot(host, context, reports));
   return view;
