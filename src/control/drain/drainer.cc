@@ -101,12 +101,6 @@ void Drainer::end_job(const std::string& name) {
   for (const auto& [host, source] : job.mapped().sources) jobs_by_host_.set(host, name, false);
 }
 
-void Drainer::end_job(const std::string& name) {
-  const auto job = jobs_.extract(name);
-  if (!job) return;
-  for (const auto& [host, source] : job.mapped().sources) jobs_by_host_.set(host, name, false);
-}
-
 void Drainer::on_drain(const Drain& drain) {
   end_job(drain.name);
   if (!helpers_.membership.planning()) return;
