@@ -48,6 +48,7 @@ def write(results, folder):
             partial(_growth, "migrations", cases.BY_MIGRATIONS),
         ),
         ("From 1 to 16 devices", cases.BY_DEVICES.values(), partial(_growth, "devices", cases.BY_DEVICES)),
+        ("Rollouts", cases.ROLLOUTS, _rollouts),
     ):
         is_measured = any(results.contenders(case) for case in measured)
         paragraphs += [f"## {title}", *(section(results, folder) if is_measured else ["Not measured."])]
@@ -89,6 +90,12 @@ def _fast_hosts(results, _folder):
     yield _table(results, cases.FAST_HOSTS, (*_DRAIN, "guest_lost_ms.max"))
     for case in cases.FAST_HOSTS:
         yield "\n".join([f"{case.name}:", "", *_verdicts(results, case)])
+
+
+def _rollouts(results, _folder):
+    for case in filter(results.contenders, cases.ROLLOUTS):
+        yield _table(results, [case], dict.fromkeys(("rollout_s", *case.at_most, "pause_ms.p99")))
+        yield "\n".join(_verdicts(results, case))
 
 
 def _one_vm(results, folder):

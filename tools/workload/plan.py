@@ -49,7 +49,8 @@ class Vm:
 
     @property
     def amounts(self) -> packing.Amounts:
-        return packing.Amounts(self.device_count, self.memory_bytes, vms=1)
+        apart = self.group.group if self.group.spread else ""
+        return packing.Amounts(self.device_count, self.memory_bytes, vms=1, apart=apart)
 
     @property
     def nonzero_bytes(self):
@@ -117,9 +118,9 @@ class Plan:
 
     def _expand_vms(self):
         slots_used = collections.Counter()
-        for group in self.workload.vms:
+        for number, group in enumerate(self.workload.vms):
             draws = self.random("vms", group.group)
-            homes = _spread(group, self.hosts_of(group.on), slots_used)
+            homes = _spread(group, self.hosts_of(group.on), slots_used, f"vms.{number}")
             draws.shuffle(homes)
             for i, host in enumerate(homes):
                 yield Vm(f"{group.group}-{i}", group, host, group.size_spread ** draws.uniform(-1, 1))
@@ -142,7 +143,7 @@ def zipf_weights(count, exponent):
     return [rank**-exponent for rank in range(1, count + 1)]
 
 
-def _spread(group, hosts, slots_used):
+def _spread(group, hosts, slots_used, path):
     """A host for each VM, in proportion to the hosts' weights as far as their slots allow (Webster's method).
 
     Each VM goes to the host with the lowest (VMs given + 1/2) / weight, and of equals to the emptiest.
@@ -156,10 +157,13 @@ def _spread(group, hosts, slots_used):
     queue = sorted(map(claim, range(len(hosts))))
     homes = []
     while len(homes) < group.count:
+        if not queue:
+            raise schema.Invalid(f"{path}.spread", f"only {len(homes)} hosts have a slot for one of its VMs")
         _, used, i = heapq.heappop(queue)
         if used < hosts[i].group.vm_slots:
             homes.append(hosts[i])
             given[i] += 1
             slots_used[hosts[i].name] += 1
-            heapq.heappush(queue, claim(i))
+            if not group.spread:
+                heapq.heappush(queue, claim(i))
     return homes

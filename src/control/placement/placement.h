@@ -127,7 +127,7 @@ class Placement : public Fleet::Listener {
     HostFailures::Doubts doubts;
     bool kept_for_others = false;
     double loss_to_waiting = 0;
-    bool awaits_maintenance = false;
+    Maintenance maintenance = Maintenance::kNone;
     bool legacy = false;
     // These three only for a VM that has no bytes to send. It takes the host whose free devices it fits best.
     bool wastes_a_rare_host = false;
@@ -247,6 +247,7 @@ class Placement : public Fleet::Listener {
   const Hold* kept_for(const Wish& wish) const;
   bool has_a_rare_model(const Kind& kind, const Names& besides) const;
   bool kept_for_others(const Kind& kind, const Need& need) const;
+  bool awaits_a_rival(const Wish& wish) const;
   v1::Reason why_nowhere(const Wish& wish) const;
   const std::vector<const Host*>& recent_destinations(const Wish& wish) const;
 
