@@ -1,11 +1,14 @@
 """Hollow hosts in the workload runner: how they are dealt out, how they are checked, and one whole run."""
 
+import asyncio
+import socket
 from pathlib import Path
 
 import pytest
 
 from support.workloads import events_in, finish, start_workload, summary_in
 from workload.checker import summarize
+from workload.hollow.hosts import Orders
 from workload.hollow.processes import HOSTS_PER_PROCESS, describe
 from workload.load import from_document
 from workload.plan import Plan
@@ -31,6 +34,25 @@ def test_a_rack_that_is_too_large_is_split_and_so_is_its_uplink():
     plan = plan_of({"rack_uplink_mbit": 1000}, count=2 * HOSTS_PER_PROCESS)
     uplinks = [describe(plan, hosts)["uplink_mbit"] for hosts in plan.hollow_processes.values()]
     assert uplinks == [{"h-rack-0": 500}, {"h-rack-0": 500}]
+
+
+def test_orders_for_thousands_of_hosts_all_arrive_though_nobody_waits_for_them(tmp_path):
+    def obey(listener, count):
+        connection = listener.accept()[0]
+        connection.settimeout(30)
+        with connection, connection.makefile() as lines:
+            for _ in range(count):
+                assert lines.readline().endswith("}\n")
+                connection.sendall(b"ok\n")
+
+    async def give(listener, count):
+        orders = Orders(tmp_path / "orders")
+        for number in range(count):
+            orders.give(host=f"h-{number}", action="CUT")
+        await asyncio.to_thread(obey, listener, count)
+
+    with socket.create_server(str(tmp_path / "orders"), family=socket.AF_UNIX) as listener:
+        asyncio.run(give(listener, 3000))
 
 
 def violations(*lives):

@@ -19,31 +19,32 @@ class Orders:
         # Orders for whole racks do not fit the socket's buffer.
         self._unsent = bytearray()
         self._half_answer = b""
+        self._exchanging = None
 
     def give(self, **order):
         if not self._socket:
             self._socket = socket.socket(socket.AF_UNIX)
             self._socket.connect(str(self.path))
             self._socket.setblocking(False)
-        is_sending = bool(self._unsent)
         self._unsent += json.dumps(order).encode() + b"\n"
         self._unanswered += 1
-        if not is_sending:
-            self._send()
+        self._exchange()
+        if not self._exchanging or self._exchanging.done():
+            self._exchanging = asyncio.create_task(self.obeyed())
 
     async def obeyed(self):
-        while self._read_answers():
+        """This runs even if nobody waits for it: the process reads no more orders while its answers are unread."""
+        while self._exchange():
             await asyncio.sleep(_POLL_S)
 
-    def _send(self):
-        self._read_answers()
-        with contextlib.suppress(BlockingIOError):
-            del self._unsent[: self._socket.send(self._unsent)]
+    def _exchange(self):
+        """Returns how many answers are still to come."""
         if self._unsent:
-            asyncio.get_running_loop().call_later(_POLL_S, self._send)
+            with contextlib.suppress(BlockingIOError):
+                del self._unsent[: self._socket.send(self._unsent)]
+        return self._read_answers()
 
     def _read_answers(self):
-        """Returns how many are still to come."""
         text = self._half_answer
         with contextlib.suppress(BlockingIOError):
             text += self._socket.recv(1 << 16) if self._unanswered else b""
