@@ -14,6 +14,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue, against paced rates
 - [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic
 - [short-of-cores](short-of-cores.md): the cliff in `drain-2000`, and six steps back from it
+- [measuring-a-drain-fairly](measuring-a-drain-fairly.md): what a cheaper runner changes by itself, which is the pauses and not the drain
 - [what-claims-cost](what-claims-cost.md): under 1% of a drain; the 30% that they were blamed for was a bug in the mirror
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
 - [taking-turns](taking-turns.md): hosts signalled through a bottleneck's queue, before controllers granted reservations
