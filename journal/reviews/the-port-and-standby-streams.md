@@ -19,7 +19,14 @@ The load is the one-minute average at a run's start and end.
 | All together (359cf664) | `check-promises` | 1081421 | 70, 170 | Held |
 | | `stalls`, `ack-race`, `legacy` | 1081422 to 4 | 70, 70 | Held |
 | | The audit | 1081425 | 170, 273 | Held: 61 faults, 61 moves |
-| | `faults.toml` at 2 ms | 1081426 | 170, 257 | **Broke promise 4**, below |
+| | `faults.toml` at 2 ms | 1081426 | 170, 257 | **Broke promise 4**, below. The controllers also logged that they could not reach the store, over 10 s after its last heal |
+| With the fix (045753b8) | `faults.toml` at 2 ms | 1081431 | 72, 90 | Held: 48 faults, 556 moves |
+| | `storms/split` | 1081432 | 72, 83 | Held. The API's p99 was 214 ms |
+| | `storms/many-drains` | 1081441 | 66, 74 | Held, in 36 s, with 1,076 attempts lost and no sound host called unreachable. Before the control plane's changes it took 114 s, and 2,680 were |
+| | `storms/agents-restart` | 1081442 | 66, 79 | Held |
+
+Not run: the audit's `--peak`, `--lopsided`, `--capped` and `--tenants`; `storms/quarter-drain` and `storms/control-plane-faults`; real
+guests; and anything but these last four rows after the fix.
 
 ## A recovery that was called a migration
 
