@@ -141,12 +141,37 @@ class RolloutTrial {
 
   void give_up_on(const RolloutHost& host) {
     if (host.reason().empty()) world_.log.violate("rollout", "{} is held up, and no reason is given", host.name());
+    if (is_easy_to_empty(host.name()))
+      world_.log.violate("progress", "{} could be emptied, but stays blocked: {}", host.name(), host.reason());
     world_.log.reach("operator", "left a host out");
     v1::ReportRolloutHostRequest request;
     request.set_rollout(kRollout);
     request.set_host(host.name());
     request.set_state(RolloutHost::FAILED);
     client_.change(&Api::report_rollout_host, request);
+  }
+
+  // It is up, its VMs are easy and ask for nothing that could hold them back, and the others have slots for them.
+  bool is_easy_to_empty(const std::string& name) const {
+    const Records& records = world_.records;
+    const auto is_open = [&](const std::string& host) {
+      const cluster::HostRecord& record = records.hosts.at(host);
+      return !record.fenced() && !record.unreachable() && !record.removed() && !records.is_cordoned(host);
+    };
+    int64_t free_slots = 0;
+    for (const auto& [host, record] : records.hosts) {
+      if (host != name && is_open(host)) free_slots += record.spec().vm_slots();
+    }
+    for (const Scenario::Vm& planned : scenario_.vms) {
+      const auto found = records.vms.find(planned.name.value);
+      if (found == records.vms.end() || !found->second.migration().empty()) return false;
+      const cluster::VmRecord& vm = found->second;
+      v1::VmPolicy asks = vm.policy();
+      asks.clear_priority();
+      if (vm.owner() == name && (!planned.easy || asks.ByteSizeLong() > 0)) return false;
+      free_slots -= !vm.owner().empty() && is_open(vm.owner());
+    }
+    return is_open(name) && free_slots >= 0;
   }
 
   void check_ending() {

@@ -165,10 +165,15 @@ void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& reque
       [&parts](const auto& names) { return rollout_of_receipt(parts, names[0]); });
 }
 
-// READY is what the planner last saw, so safety is checked again here.
-const Host* host_to_take(const Parts& parts, const Rollout& rollout) {
-  if (rollout.state() != v1::Rollout::RUNNING) return nullptr;
-  for (const std::string& name : rollout.hosts_in[RolloutHost::READY]) {
+// READY is what the planner last saw, so safety is checked again here. The search begins at a host that `draw` picks,
+// so that workers who ask at once do not all try for the same.
+const Host* host_to_take(const Parts& parts, const Rollout& rollout, uint64_t draw = 0) {
+  const Names& ready = rollout.hosts_in[RolloutHost::READY];
+  if (rollout.state() != v1::Rollout::RUNNING || ready.empty()) return nullptr;
+  auto next = std::next(ready.begin(), static_cast<ptrdiff_t>(draw % ready.size()));
+  for (size_t left = ready.size(); left > 0; --left) {
+    if (next == ready.end()) next = ready.begin();
+    const std::string& name = *next++;
     const RolloutStep& step = rollout.step(name);
     if (lease_left(step, parts.context.clock) > 0s) continue;
     const Host& host = parts.context.fleet.hosts().at(name);
@@ -189,7 +194,7 @@ absl::StatusOr<Calls::Write> plan_take(Parts& parts, const Caller& caller, const
   if (!rollout) return not_found("rollout", request.rollout());
   if (const auto seen = revision_seen(request.etag(), context); !seen.ok()) return seen.status();
   if (!context.clock.is_set()) return clock_is_unset();
-  const Host* host = host_to_take(parts, *rollout);
+  const Host* host = host_to_take(parts, *rollout, context.new_id());
   if (!host) return Calls::Write{.about = {rollout->name}, .detail = "no host was ready"};
 
   cluster::RolloutStepRecord step = rollout->step(host->name).record;

@@ -28,7 +28,11 @@ absl::StatusOr<NewDrain> plan_drain(const v1::StartDrainRequest& request, const 
                                     std::optional<uint64_t> noticed_at) {
   absl::StatusOr<Names> hosts = select_hosts_to_cordon(request.selector(), request.force(), context.fleet);
   if (!hosts.ok()) return hosts.status();
-  if (context.fleet.unfinished_drains().size() >= kMostUnfinished) return overloaded("unfinished drains");
+  // A rollout keeps to a limit of its own, and takes nothing from this one.
+  size_t most = kMostUnfinished;
+  for (const auto& [name, rollout] : context.fleet.rollouts())
+    most += rollout.hosts_in[v1::RolloutHost::EMPTYING].size();
+  if (context.fleet.unfinished_drains().size() >= most) return overloaded("unfinished drains");
 
   cluster::DrainRecord record;
   v1::Drain& drain = *record.mutable_drain() = describe_drain(request, *hosts);

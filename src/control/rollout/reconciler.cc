@@ -23,8 +23,8 @@ constexpr size_t kMostErasedAtOnce = 100;
 constexpr size_t kMostLookedAt = 256;
 // A host that turns out to have no room costs the most, since a search for moves that would make some comes first.
 constexpr size_t kMostTriedInVain = 32;
-// Half of the drains that may be unfinished. The rest are for operators.
-constexpr size_t kMostEmptying = 500;
+// At a few migrations each, that is about the fleet's default limit.
+constexpr size_t kMostEmptying = 1000;
 
 size_t left_of(size_t limit, size_t used) {
   return limit - std::min(limit, used);
