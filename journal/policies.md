@@ -27,5 +27,5 @@ of `--rollouts` caught it.
 - A group that comes together because a host changes its rack, or a copy is adopted, is neither shown nor repaired.
 - On a host that joins a drain or a rollout later, notice counts from that one's start, and so can be short.
 - A rollout's host keeps its place while it waits for a window that closed during its drain.
-- The simulator does not check windows or the order of priorities. Tests of the controller do. No test shows that an urgent attempt passes others on the wire.
-- Its trials of rollouts have no spare hosts, no lying host and no mistakes with the store.
+- The simulator's trials do not check windows or the order of priorities; only written tests do.
+- The trials of rollouts have no spare hosts, no lying host and no mistakes with the store.
