@@ -22,6 +22,10 @@ constexpr size_t kMostSlowRoutes = 3;
 constexpr int kTripsToStopGrowing = 4;
 // Where packets are lost, a link has at least this many channels, so that a pause has spares.
 constexpr Channel kChannelsWithSpares = 4;
+// More channels cost more for each byte. So a link has over this many only if each would still carry this much, which
+// is about half of what a thread can.
+constexpr size_t kUsualChannels = 8;
+constexpr Rate kBusyChannel = Rate::of(400_MiB, 1s);
 // In slacks: an idle round trip on which Cubic is too slow to recover from a loss; and the time between a pause's
 // pings.
 constexpr int kLongTrip = 8;
@@ -461,7 +465,8 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
     if (uses_reservation(*entry)) {
       claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kReserved, Scope::kEverything});
     } else if (!paused && outflow.has_work(initial)) {
-      claims.push_back({entry.get(), outflow.flooding() ? Urgency::kFlooding : Urgency::kInitial, initial});
+      const bool goes_last = outflow.flooding() || demand.urgency == Urgency::kFlooding;
+      claims.push_back({entry.get(), goes_last ? Urgency::kFlooding : Urgency::kInitial, initial});
     } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
       claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
     }
@@ -540,7 +545,9 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
   const bool paused = claim.urgency == Urgency::kPaused;
   const auto for_threads = static_cast<size_t>(1 + meter_.best().bytes_per_s / tuning_.one_thread.bytes_per_s);
   const size_t connections = std::max<size_t>(for_threads, contention_.connections());
-  const auto channels = static_cast<Channel>(std::min<size_t>((connections + routes - 1) / routes, tuning_.channels));
+  const auto busy = static_cast<size_t>(meter_.best().bytes_per_s / kBusyChannel.bytes_per_s);
+  const size_t most = std::min<size_t>(std::max(busy, kUsualChannels), tuning_.channels);
+  const auto channels = static_cast<Channel>(std::min((connections + routes - 1) / routes, most));
   // A connection that is to win a share from tenants must always have chunks waiting.
   const Bytes extra = tuning_.worthwhile_chunk * 4 * ((contention_.connections() - 1) / routes);
   path.serve(
