@@ -338,8 +338,7 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
 bool Drainer::is_called_for(const Source& source, const Drain& drain, Bytes mean_left) const {
   const Vm& vm = *source.queue.back();
   const Pipeline& pipeline = source.pipeline;
-  if (!pipeline.has_room_for(vm.size, first_deadline(drain.stored().settings(), *source.queue.back(), context_.fleet)))
-    return false;
+  if (!pipeline.has_room_for(vm.size, first_deadline(drain.stored().settings(), vm, context_.fleet))) return false;
   const double shares = source.bytes_left().real() / std::max(mean_left.real(), 1.0);
   if (pipeline.is_running_dry() || shares > static_cast<double>(pipeline.unsent_attempts()) + kPartOfAShare)
     return true;

@@ -169,6 +169,10 @@ std::string Convergence::obstacle(const Situation& situation) const {
   if ((situation.flow.read_is_overdue && !situation.flow.has_work) || rounds_.query_wait(situation.now) > 1s) {
     return fmt::format("the VM's process on the source has yet to answer, with {} left", left);
   }
+  if (livelock_is_likely_) {
+    return fmt::format("it is probably livelocked, with no progress for {}: {}", to_string(detector_.stagnant()),
+                       explain_stall(situation).failure().detail());
+  }
   if (is_starved(situation)) return describe_starvation(situation);
   if (situation.flow.held_back) {
     return fmt::format("waiting for its share of the link, with {} left", left);
