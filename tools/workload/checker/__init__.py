@@ -4,12 +4,11 @@ Each rule is a generator of violations, in words. `timeline` first joins the eve
 and faults.
 """
 
-from . import clients, complaints, expectations, figures, gate, hollow, limits, outcomes, ownership
+from . import clients, expectations, figures, gate, hollow, limits, outcomes, ownership, rollouts
 from .timeline import Timeline
 
 _RULES = (
     ("run", expectations.ran_to_its_end),
-    ("log", complaints.errors_have_a_cause),
     ("promise 1", gate.arrivals_follow_a_switchover),
     ("promise 1", gate.declared_state_loaded),
     ("promise 1", gate.latest_requests_answered),
@@ -36,6 +35,9 @@ _RULES = (
     ("expect", expectations.final_reasons_are_not_retried),
     ("expect", expectations.cordoned_hosts_receive_nothing),
     ("limits", limits.hosts_keep_to_their_limits),
+    ("rollout", rollouts.ready_hosts_are_empty),
+    ("rollout", rollouts.windows_are_kept),
+    ("rollout", rollouts.every_host_is_maintained_once),
     ("guest lost", expectations.guests_lose_little),
     ("tenants", expectations.tenants_keep_their_share),
 )

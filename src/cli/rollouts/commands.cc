@@ -1,11 +1,13 @@
 // baton rollout: start, list, show, hosts, pause, resume and cancel; and for workers, work, next, done and fail.
+#include "cli/commands/commands.h"
+
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <fmt/core.h>
 
-#include "cli/commands/commands.h"
-#include "cli/commands/rollout_worker.h"
+#include "cli/commands/policy_flags.h"
 #include "cli/output/rollout_views.h"
+#include "cli/rollouts/worker.h"
 
 namespace baton::cli {
 namespace {
@@ -99,6 +101,7 @@ void add_start(CLI::App& rollout, Context& context) {
   add_limits(command, *request.mutable_limits());
   add_worker_flags(command, arguments.worker);
   add_settings(command, *request.mutable_settings());
+  add_overrides(command, [&request] { return request.mutable_overrides(); });
 }
 
 void add_work(CLI::App& rollout, Context& context) {
