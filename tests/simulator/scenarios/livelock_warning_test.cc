@@ -36,7 +36,8 @@ class LivelockWarning : public testing::Test {
   v1::Migration view_after(Duration time) {
     stage->world.run_for(time);
     v1::Migration view;
-    client->get(&Api::get_migration, name, [&](const absl::StatusOr<v1::Migration>& answer) { view = answer.value(); });
+    client->get(&control::Api::get_migration, name,
+                [&](const absl::StatusOr<v1::Migration>& answer) { view = answer.value(); });
     stage->world.run_until([&] { return client->unanswered() == 0; }, 10s);
     EXPECT_EQ(stage->world.log.violation(), std::nullopt);
     return view;
