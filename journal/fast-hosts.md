@@ -39,7 +39,8 @@ limit. The longest pause did not improve: 36 to 49 ms before, 43 to 52 after, an
 On that machine the roofline itself misses the target of 2.2 CPU seconds.
 
 Those runs were given OpenSSL 3.6, and Debian's made no difference there, to Baton (4.30, 4.37, 3.96) or to the roofline (3.06, 2.97, 3.04).
-Either that processor lacks AVX-512 or the library was not loaded; neither was checked.
+Either that processor lacks AVX-512 or the library was not loaded; neither was checked. On the Xeon, TLS is 0.96 of a
+drain's profile with 3.0 and 0.37 with 3.6.5.
 
 ## Falling behind
 
