@@ -17,6 +17,8 @@ using Arguments = hypervisor::VmArguments;
 // Who this process is, for the events that it records.
 struct Identity {
   explicit Identity(Arguments arguments) : arguments(std::move(arguments)), history(this->arguments.history) {}
+  // This process records its own events there instead.
+  Identity(Arguments arguments, const std::string& history) : arguments(std::move(arguments)), history(history) {}
 
   History::Field vm() const { return {"vm", arguments.vm.value}; }
   History::Field host() const { return {"host", arguments.host.value}; }
