@@ -7,9 +7,10 @@ baton_library(baton_qemu_probe
   USES baton_qemu_settings baton_vm_link nlohmann_json::nlohmann_json)
 
 baton_library(baton_qemu
-  SOURCES dirty_estimate.cc memory_digest.cc receiver.cc sender.cc vm_loop.cc
-          machine/command_line.cc machine/console.cc machine/images.cc machine/machine.cc machine/throttle.cc
-          network/nic.cc
+  SOURCES device_port.cc dirty_estimate.cc memory_digest.cc receiver.cc sender.cc vm_loop.cc whole_vm.cc
+          machine/command_line.cc machine/console.cc machine/images.cc machine/machine.cc machine/run_history.cc
+          machine/throttle.cc network/nic.cc
   USES baton_handover baton_qemu_probe xxhash protobuf::libprotobuf)
 
-baton_program(baton-qemu SOURCES main.cc USES baton_qemu)
+baton_program(baton-qemu SOURCES main.cc USES baton_qemu baton_sim)
+add_dependencies(baton-qemu baton-device)

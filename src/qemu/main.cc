@@ -1,10 +1,10 @@
 // baton-qemu: one real guest. Its agent starts it empty, and proto/baton/vm.proto says what it can be told.
 #include "base/version.h"
-#include "hypervisor/handover/failure.h"
 #include "hypervisor/ipc/run_folder.h"
 #include "hypervisor/ipc/spawn.h"
 #include "qemu/machine/probe.h"
 #include "qemu/vm_loop.h"
+#include "simulation/vm/process/guest_devices.h"
 
 namespace {
 
@@ -20,21 +20,19 @@ int check() try {
 
 }  // namespace
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   using namespace baton;
   answer_version_flag("baton-qemu", argc, argv);
   if (argc == 2 && std::string_view(argv[1]) == "--check") return check();
-  hypervisor::VmArguments arguments = hypervisor::parse_vm_arguments(argc, argv);
+  const hypervisor::VmArguments arguments = hypervisor::parse_vm_arguments(argc, argv);
   hypervisor::ignore_harmless_signals();
+  hypervisor::RunFolder::note_own_pid(hypervisor::kLockFd);
   hypervisor::AgentLink agent;
-  qemu::VmLoop loop(std::move(arguments), agent);
-  try {
-    hypervisor::RunFolder::note_own_pid(hypervisor::kLockFd);
-    loop.run();
-    return 0;
-  } catch (const std::exception& error) {
-    agent.tell(handover::failed_event(loop.attempt(), error));
-    agent.flush();
-    return 1;
-  }
+  const auto make_devices = [&](const v1::VmSpec& spec, uint64_t epoch) {
+    return std::make_unique<sim::GuestDevices>(arguments, agent, spec, epoch);
+  };
+  return qemu::VmLoop(arguments, agent, make_devices).run();
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "baton-qemu: %s\n", error.what());
+  return 1;
 }

@@ -8,7 +8,8 @@
 
 namespace baton::qemu {
 
-Receiver::Receiver(Machine& machine) : machine_(machine) {
+Receiver::Receiver(Machine& machine, const hypervisor::SharedLayout& shared)
+    : number_(stream_number(shared)), stream_(shared), machine_(machine) {
   Descriptor far_end;
   std::tie(socket_, far_end) = hypervisor::socket_pair();
   machine_.migrate("migrate-incoming", far_end);
@@ -38,32 +39,39 @@ std::optional<vm::Loading> Receiver::on_wake() {
   if (stream_.offset() == before) return std::nullopt;
   vm::Loading loading;
   vm::Loading::Device& progress = *loading.add_devices();
+  progress.set_device(number_);
   progress.set_taken(stream_.offset());
   progress.set_loaded(stream_.offset());
   return loading;
 }
 
 void Receiver::load(const vm::Load& load) {
-  for (const vm::Load::Device& device : load.devices()) note_landed(device.device(), device.offset());
+  for (const vm::Load::Device& device : load.devices()) {
+    if (device.device() == number_) landed_ = std::max(landed_, device.offset());
+  }
 }
 
 void Receiver::finish(const peer::Finish& finish) {
+  vm::QemuHandover handover;
+  if (!handover.ParseFromString(finish.machine_state()) || std::cmp_not_equal(finish.stream_ends_size(), number_ + 1)) {
+    throw handover::CorruptState("the VM's state was damaged on its way here");
+  }
   // Placement goes by what the source offers now, which need not be what the guest was started with.
-  if (finish.machine_state() != machine_.accelerator()) {
+  if (handover.accelerator() != machine_.accelerator()) {
     throw std::runtime_error("the guest was not started with this host's " + std::string(machine_.accelerator()));
   }
-  for (uint32_t device = 0; const uint64_t end : finish.stream_ends()) note_landed(device++, end);
-}
-
-void Receiver::note_landed(uint32_t device, uint64_t offset) {
-  if (device != 0) throw handover::CorruptState("the source sent a device that the VM does not have");
-  landed_ = std::max(landed_, offset);
+  step_ = handover.step();
+  finished_ = true;
+  landed_ = std::max(landed_, *finish.stream_ends().rbegin());
 }
 
 std::optional<peer::Seal> Receiver::digest() {
   if (stream_.offset() < landed_ || machine_.migration() != "completed") return std::nullopt;
   const std::optional<uint64_t> memory = memory_digest_.advance(machine_.memory());
-  return memory ? std::optional(stream_.seal(*memory)) : std::nullopt;
+  if (!memory) return std::nullopt;
+  peer::Seal seal = stream_.seal(*memory);
+  machine_.history().on_arrived(step_, seal.digest());
+  return seal;
 }
 
 }  // namespace baton::qemu

@@ -71,7 +71,7 @@ std::string Sender::trouble() const {
 }
 
 void Sender::start_streams() {
-  stream_.emplace();
+  stream_.emplace(shared_);
   Descriptor far_end;
   std::tie(socket_, far_end) = hypervisor::socket_pair();
   mode_ = Mode::kPrecopy;
@@ -91,11 +91,11 @@ void Sender::close() {
     stream_.reset();
     machine_.monitor().post({.name = "migrate_cancel"});
   }
-  machine_.run();
+  machine_.resume();
 }
 
 void Sender::query() {
-  if (!read_) round_ends_at_.reset();
+  round_ends_at_.reset();
   count([this] { report(); });
 }
 
@@ -117,7 +117,7 @@ void Sender::count(std::function<void()> then) {
 void Sender::throttle(uint32_t percent) {
   if (percent == machine_.throttle().percent()) return;
   machine_.throttle().set(percent);
-  machine_.record_throttle(percent);
+  machine_.history().on_throttle(percent);
 }
 
 void Sender::prepare_to_stop() {
@@ -135,7 +135,7 @@ Time Sender::stop() {
 
 void Sender::read(const vm::Read& read) {
   for (const vm::Read::Device& request : read.devices()) {
-    if (request.device() != 0) continue;
+    if (request.device() != stream_number(shared_)) continue;
     if (read_) answer_read();
     read_ = {.limit = request.limit(), .began_at = stream_->offset(), .answer_by = Time::clock::now() + kLongestRead};
     // None of the stream is initial state. And until stop-copy, a guest that is stopped must stay parked.
@@ -199,7 +199,7 @@ size_t Sender::take_saved(std::span<std::byte> into) {
 }
 
 void Sender::save() {
-  machine_.record("switchover");
+  machine_.history().on_switchover();
   mode_ = Mode::kSaving;
   on_wake();
 }
@@ -218,12 +218,17 @@ std::optional<vm::Stopped> Sender::saved() {
   if (!memory) return std::nullopt;
   vm::Stopped stopped;
   *stopped.mutable_seal() = stream_->seal(*memory);
-  stopped.set_machine_state(machine_.accelerator());
+  machine_.history().on_saved(stopped.seal().digest());
+  vm::QemuHandover handover;
+  handover.set_accelerator(machine_.accelerator());
+  handover.set_step(machine_.history().step());
+  stopped.set_machine_state(handover.SerializeAsString());
   return stopped;
 }
 
 vm::DeviceStatus& Sender::report() {
   vm::DeviceStatus& status = *statuses_.add_devices();
+  status.set_device(stream_number(shared_));
   status.set_offset(stream_->offset());
   if (mode_ == Mode::kSaving) {
     status.set_dirty_bytes(saved_.size() - saved_taken_);

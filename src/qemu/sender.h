@@ -17,14 +17,13 @@ namespace baton::qemu {
 
 class Sender final : public handover::Sender {
  public:
-  explicit Sender(Machine& machine) : machine_(machine) {}
+  Sender(Machine& machine, const hypervisor::SharedLayout& shared) : machine_(machine), shared_(shared) {}
 
   void watch(hypervisor::Poller& poller) const;
   void on_wake();
-  const hypervisor::SharedLayout& shared() const { return stream_->shared(); }
 
   bool busy() const override {
-    return !machine_.monitor().idle() || mode_ == Mode::kParking || mode_ == Mode::kClosing;
+    return !machine_.monitor().idle() || read_ || mode_ == Mode::kParking || mode_ == Mode::kClosing;
   }
   std::vector<uint32_t> hung() const override { return {}; }
   std::string trouble() const override;
@@ -33,17 +32,18 @@ class Sender final : public handover::Sender {
   // Cancelling a migration and saying `cont` took up to this long in a prototype.
   Duration time_to_resume() const override { return 7ms; }
 
-  void open(uint64_t /*attempt*/, const vm::BeginPrecopy& /*begin*/) override {}
+  void open(uint64_t attempt, const vm::BeginPrecopy& begin) override { machine_.history().on_attempt(attempt, begin); }
   void close() override;
   void start_streams() override;
   void query() override;
   Time stop() override;
   void read(const vm::Read& read) override;
   void throttle(uint32_t percent) override;
-  void resume() override { machine_.run(); }
+  void resume() override { machine_.resume(); }
   void save() override;
   std::optional<vm::Stopped> saved() override;
   void prepare_to_stop() override;
+  void on_gave_up(Time at) override { machine_.history().on_gave_up(at); }
 
  private:
   enum class Mode { kIdle, kPrecopy, kParking, kSaving, kClosing };
@@ -66,6 +66,7 @@ class Sender final : public handover::Sender {
   vm::DeviceStatus& report();
 
   Machine& machine_;
+  const hypervisor::SharedLayout& shared_;
   std::optional<Stream> stream_;
   Mode mode_ = Mode::kIdle;
   // This is closed once the stream has ended.

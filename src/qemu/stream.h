@@ -4,22 +4,28 @@
 #define XXH_STATIC_LINKING_ONLY
 #include <xxhash.h>
 
+#include <span>
+
 #include "hypervisor/ipc/shared_layout.h"
-#include "hypervisor/shape.h"
 
 namespace baton::qemu {
 
+// The last of the shared memory's windows is QEMU's.
+inline uint32_t stream_number(const hypervisor::SharedLayout& shared) {
+  return shared.sharing().window_sizes_size() - 1;
+}
+
 class Stream {
  public:
-  Stream() : shared_(sharing()) { XXH3_64bits_reset(&hash_); }
+  explicit Stream(const hypervisor::SharedLayout& shared) : window_(shared.window(stream_number(shared))) {
+    XXH3_64bits_reset(&hash_);
+  }
 
-  const hypervisor::SharedLayout& shared() const { return shared_; }
   uint64_t offset() const { return offset_; }
 
   // The window from the offset up to `limit`, or up to where it wraps round.
   std::span<std::byte> next(uint64_t limit) const {
-    const std::span<std::byte> window = shared_.window(0);
-    const std::span<std::byte> rest = window.subspan(offset_ % window.size());
+    const std::span<std::byte> rest = window_.subspan(offset_ % window_.size());
     return rest.first(std::min<uint64_t>(rest.size(), std::max(limit, offset_) - offset_));
   }
   // That much of next() has been written, or read.
@@ -38,15 +44,8 @@ class Stream {
   }
 
  private:
-  // The agent maps none of the guest's memory.
-  static vm::Sharing sharing() {
-    vm::Sharing sharing;
-    sharing.add_window_sizes(hypervisor::window_size(hypervisor::machine_stream()).count());
-    return sharing;
-  }
-
   XXH3_state_t hash_{};
-  hypervisor::SharedLayout shared_;
+  std::span<std::byte> window_;
   uint64_t offset_ = 0;
   uint64_t hashed_ = 0;
 };

@@ -21,7 +21,7 @@ QemuHost::QemuHost(sim::testing::World& world, const std::string& name)
 }
 
 QemuHost::Facts QemuHost::facts() {
-  const bool running = count_events("run") > count_events("stop");
+  const bool running = count_events("run") > count_events("halted");
   if (running) {
     await_a_pass();
   } else {
@@ -30,7 +30,7 @@ QemuHost::Facts QemuHost::facts() {
     EXPECT_EQ(console(), before);
   }
   Facts facts{.running = running};
-  for (const nlohmann::json& event : sim::testing::read_events(world_.history, "throttle")) {
+  for (const nlohmann::json& event : sim::testing::read_events(world_.history, "throttled")) {
     if (event["host"] == options().host.value) facts.throttle_percent = event["percent"];
   }
   return facts;

@@ -23,6 +23,17 @@ struct Qemu {
 
 INSTANTIATE_TYPED_TEST_SUITE_P(Real, Contract, Qemu);
 
+struct QemuWithDevices : Qemu {
+  static v1::VmSpec spec() {
+    v1::VmSpec spec = Qemu::spec();
+    *spec.add_devices() =
+        parse<v1::DeviceGroup>("count: 2 model: 'a1' initial_bytes: 65536 state_bytes: 262144 final_bytes: 4096");
+    return spec;
+  }
+};
+
+INSTANTIATE_TYPED_TEST_SUITE_P(RealWithDevices, Contract, QemuWithDevices);
+
 namespace {
 
 using ::testing::HasSubstr;

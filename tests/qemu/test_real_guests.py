@@ -5,10 +5,13 @@ import os
 import signal
 import socket
 import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from support.api import Api
 from support.cluster import PATIENCE_S, SMALL, Cluster, eventually
-from support.real_guests import Guest, fill_with_images, own_network, qemu_img
+from support.real_guests import BOOT, Guest, fill_with_images, own_network, qemu_img
 
 BUSY = "fill=16 hot=4 dirty=2048 disk_load=1"
 # The emulated guests of many tests may share a few cores.
@@ -26,28 +29,35 @@ def cluster(images, start_cluster):
 
 
 @pytest.fixture
-def disk(images, request):
-    name = f"{request.node.originalname[:40]}.qcow2"
+def disk(images):
+    name = f"{uuid.uuid4()}.qcow2"
     qemu_img("create", "-f", "qcow2", images / name, "8M")
     return name
 
 
-def test_a_busy_guest_is_drained_with_its_memory_and_its_disk(cluster, disk):
-    guest = Guest(cluster, "busy", "--disk", disk, "--vcpus", 2, "--compare-memory", settings=BUSY)
+def test_a_busy_guest_is_drained_with_its_memory_its_disk_and_its_devices(cluster, disk):
+    devices = ("--devices", 2, "--bulk", "1MiB", "--load", "20ms", "--regrow", "64KiB", "--regrow-every", "1ms")
+    flags = ("--disk", disk, "--vcpus", 2, "--compare-memory", *devices, "--regrow-times", 2)
+    guest = Guest(cluster, "busy", *flags, settings=f"{BUSY} devices=2")
     assert guest.ask("write 7 12345") == "ok"
+    # It reads four blocks of each device in turn, and remembers what they were.
+    eventually(lambda: guest.stat().answers >= 8, "the guest to have read its devices")
     before = guest.stat()
 
     cluster.run("drain", "host-0", *PATIENT)
     shown = guest.shown()
-    assert (shown["state"], shown["started_from"]) == ("RUNNING", "migration")
+    assert shown["state"] == "RUNNING"
+    eventually(lambda: guest.shown()["started_from"] == "migration", "the guest to be reported as migrated")
     assert shown["host"] != "host-0" and not cluster.vm_processes("host-0")
     assert len(guest.qemu_pids()) == 1
 
     arrived = guest.stat()
     # It checks every page that it rewrites, and there are 1,024.
     eventually(lambda: guest.stat().pages > arrived.pages + 1024, "the guest to have checked its pages")
+    eventually(lambda: guest.stat().answers > arrived.answers + 8, "the guest to have checked its devices")
     after = guest.stat()
-    assert (after.boot, after.bad_pages, after.bad_blocks) == (before.boot, 0, 0)
+    assert (after.boot, guest.ask("audit")) == (before.boot, "ok 0 0 0")
+    assert cluster.json("migration", "list")[0]["tally"]["regrowths"] > 0
     assert after.blocks > before.blocks
     assert guest.ask("read 7") == "ok 12345"
     cluster.run("vm", "stop", "busy")
@@ -123,12 +133,13 @@ def test_a_source_never_resumes_if_its_destination_may_have_run_the_guest(cluste
     assert len(guest.qemu_pids()) == 1
 
 
-def test_a_source_resumes_if_its_destination_never_had_the_grant(cluster, disk):
+@pytest.mark.parametrize("host", ["host-0", "host-1"])
+def test_a_source_resumes_if_an_agent_dies_and_the_destination_never_ran_the_guest(cluster, disk, host):
     guest = Guest(cluster, "db", "--disk", disk, settings=BUSY)
     boot = guest.stat().boot
-    with held_in_handover(cluster, "db", "host-0") as migration:
-        cluster.kill("host-0")
-    cluster.start("host-0")
+    with held_in_handover(cluster, "db", host) as migration:
+        cluster.kill(host)
+    cluster.start(host)
     cluster.await_state("migration", migration, "FAILED")
     assert guest.ask("write 1 11") == "ok"
     stat = guest.stat()
@@ -181,6 +192,7 @@ def test_a_guest_that_cannot_run_is_told_why_and_harms_no_other(start_cluster, i
         ("--disk", disk, "--cpu", "qemu64,+avx"): "give no options",
         ("--disk", disk, "--count", 2): "create each by itself",
         ("--disk", disk, "--nic", "br0,mac=01:00:00:00:00:00"): "not a unicast MAC address",
+        ("--disk", disk, "--nic", "a-very-long-bridge"): "15 characters at most",
         ("--disk", disk, "--backend", "simulated"): 'only for the backend "qemu"',
     }
     for flags, why in refused.items():
@@ -211,3 +223,71 @@ def test_a_host_without_qemu_offers_no_real_guests_and_says_why(start_cluster, i
     cluster.restart("host-0", environment={"PATH": str(images)})
     assert "install QEMU 10" in (cluster.dir / "host-0/log").read_text()
     assert "backend qemu" in cluster.run("vm", "create", "web", "--kernel", "kernel", status=4).stderr
+
+
+def test_a_guest_may_reboot_shut_down_or_lose_its_power_while_it_migrates(cluster, images):
+    (images / "header.raw").write_bytes(bytes(2**22))
+    guest = Guest(cluster, "db", "--disk", "header.raw", "--compare-memory")
+
+    def while_it_moves(act):
+        boot, source = guest.stat().boot, guest.shown()["host"]
+        cluster.run("host", "set", source, "--cap", "2Mbit/s")
+        name = cluster.json("migrate", "db", "--no-wait", "--pause-budget", "20s", "--deadline", "2h")["name"]
+        progress = lambda: cluster.json("migration", "show", name).get("progress", {})
+        eventually(lambda: int(progress().get("tally", {}).get("sent_bytes", 0)), "its memory to be on its way")
+        act(boot)
+        cluster.run("host", "set", source, "--cap", 0)
+        cluster.await_state("migration", name, "COMPLETED")
+
+    def reboot(boot):
+        guest.type("reboot -f")
+        eventually(lambda: guest.stat().boot != boot, "the guest to boot again")
+
+    def power_off(_):
+        guest.type("poweroff -f")
+        cluster.await_state("vm", "db", "STOPPED")
+
+    # The guest makes its raw disk look like qcow2, which must not keep it from moving.
+    assert guest.ask(f"write 0 {int.from_bytes(b'QFI' + bytes([0xfb]), 'little')}") == "ok"
+    while_it_moves(reboot)
+    eventually(lambda: guest.shown()["started_from"] == "migration", "the guest to be reported as migrated")
+
+    while_it_moves(power_off)
+    assert guest.shown()["state"] == "STOPPED"
+    cluster.run("vm", "start", "db")
+
+    while_it_moves(lambda _: cluster.run("vm", "stop", "db", "--force"))
+    assert guest.shown()["state"] == "STOPPED"
+    eventually(lambda: not guest.qemu_pids(), "every QEMU to have gone")
+    assert "checksum_mismatch" not in "".join(log.read_text() for log in cluster.dir.glob("host-*/log"))
+
+
+@pytest.mark.skipif("BATON_REAL_MIGRATIONS" not in os.environ, reason="BATON_REAL_MIGRATIONS must say how many")
+def test_no_page_differs_in_many_migrations_of_busy_guests(cluster, images):
+    guests = []
+    for number in range(4):
+        qemu_img("create", "-f", "qcow2", images / f"soak-{number}.qcow2", "8M")
+        regrowth = {"bytes": 65536, "on": "PAUSE", "chance": 0.3, "times": 1}
+        devices = {"count": 1, "model": "a1", "initial_bytes": 65536, "state_bytes": 2**20, "can_regrow": True}
+        qemu = {"kernel": "kernel", "initrd": "initrd", "vcpus": 1 + number % 2, "compare_memory": True}
+        qemu["command_line"] = f"{BOOT} fill=32 hot=16 dirty=20480 disk_load=1 devices=1"
+        qemu["disks"] = [{"image": f"soak-{number}.qcow2"}]
+        devices["behaviour"] = {"load_ms": 20, "regrow": [regrowth]}
+        spec = {"memory_bytes": 2**27, "backend": "qemu", "qemu": qemu, "devices": [devices]}
+        Api(cluster).CreateVm(name=f"soak-{number}", spec=spec)
+        guests.append(Guest.existing(cluster, f"soak-{number}"))
+
+    def move_again_and_again(guest):
+        boot = guest.stat().boot
+        count = int(os.environ["BATON_REAL_MIGRATIONS"]) // len(guests)
+        migrations = [cluster.json("migrate", guest.name, *PATIENT) for _ in range(count)]
+        assert (guest.ask("audit"), guest.stat().boot) == ("ok 0 0 0", boot)
+        return migrations
+
+    with ThreadPoolExecutor() as pool:
+        migrations = sum(pool.map(move_again_and_again, guests), [])
+    undone = sum(migration["tally"]["pauses_undone"] for migration in migrations)
+    retried = sum(migration["attempts"] - 1 for migration in migrations)
+    print(f"{len(migrations)} migrations, {undone} undone pauses, {retried} attempts lost")
+    assert undone > 0
+    assert "checksum_mismatch" not in "".join(log.read_text() for log in cluster.dir.glob("host-*/log"))

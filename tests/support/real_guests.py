@@ -17,7 +17,7 @@ from workload import REPOSITORY
 from support.cluster import PATIENCE_S, PROGRAMS, eventually
 
 BOOT = "console=ttyS0 quiet mitigations=off cryptomgr.notests no_timer_check tsc=reliable"
-Stat = collections.namedtuple("Stat", "boot pages bad_pages blocks bad_blocks")
+Stat = collections.namedtuple("Stat", "boot pages bad_pages blocks bad_blocks answers bad_answers")
 
 
 @functools.cache
@@ -67,12 +67,22 @@ class Guest:
         images = ("--kernel", "kernel", "--initrd", "initrd", "--append", f"{BOOT} {settings}")
         cluster.run("vm", "create", name, "--on", "host-0", "--memory", "128MiB", *images, *flags)
 
+    @classmethod
+    def existing(cls, cluster, name):
+        guest = cls.__new__(cls)
+        guest.cluster, guest.name = cluster, name
+        return guest
+
     def shown(self):
         return self.cluster.json("vm", "show", self.name)
 
     def ask(self, request):
         """Has the shell on its console put a request to baton-guest. Waits for both to have started."""
         return eventually(lambda: self._try_to_ask(request), f"{self.name} to answer {request}")
+
+    def type(self, command):
+        """Its shell must have started."""
+        self.cluster.run("vm", "console", self.name, input=f"{command}\n")
 
     def stat(self):
         return Stat(*map(int, self.ask("stat").split()[1:]))

@@ -4,15 +4,20 @@
 //
 //   write SLOT VALUE   "ok", once the value is synced to the first disk, if there is one
 //   read SLOT          "ok VALUE", from that disk and past every cache
-//   stat               "ok BOOT_ID PAGES_WRITTEN BAD_PAGES BLOCKS_READ BAD_BLOCKS"
+//   stat               "ok BOOT_ID PAGES_WRITTEN BAD_PAGES BLOCKS_READ BAD_BLOCKS DEVICE_ANSWERS BAD_ANSWERS"
+//   audit              "ok BAD_PAGES BAD_BLOCKS BAD_ANSWERS", after checking all the memory that it has filled
+//   ping               "ok"
 //
-// The kernel's command line sets fill and hot (MiB), dirty (KiB/s) and disk_load (0 or 1), which reach it as variables.
+// The kernel's command line sets fill and hot (MiB), dirty (KiB/s), disk_load (0 or 1) and devices (how many to keep
+// reading), which reach it as variables.
 #include <fcntl.h>
 #include <linux/input.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/reboot.h>
 #include <sys/socket.h>
+#include <termios.h>
 #include <unistd.h>
 
 #include <array>
@@ -48,6 +53,9 @@ std::atomic<uint64_t> pages_written;
 std::atomic<uint64_t> bad_pages;
 std::atomic<uint64_t> blocks_read;
 std::atomic<uint64_t> bad_blocks;
+std::atomic<uint64_t> device_answers;
+std::atomic<uint64_t> bad_answers;
+std::vector<Page> memory;
 
 uint64_t setting(const char* name) {
   const char* value = std::getenv(name);
@@ -59,7 +67,7 @@ int open_disk() {
 }
 
 // Time that the guest loses is not made up for, so a throttle slows it.
-void rewrite(std::vector<Page>& memory, uint64_t hot, uint64_t pages_per_s) {
+void rewrite(uint64_t hot, uint64_t pages_per_s) {
   constexpr uint64_t kTurnsPerS = 200;
   constexpr uint64_t kStride = 7919;
   constexpr auto kTurn = std::chrono::microseconds(1s) / kTurnsPerS;
@@ -94,6 +102,53 @@ void load_disk() {
   }
 }
 
+// Empty if there is no answer in half a second. The host hears the question only while the guest runs there.
+std::string ask_device(int port, const std::string& question) {
+  std::ignore = ::write(port, ("\n" + question + "\n").data(), question.size() + 2);
+  std::array<char, 128> line{};
+  for (pollfd readable{port, POLLIN, 0}; ::poll(&readable, 1, 500) > 0;) {
+    const ssize_t length = ::read(port, line.data(), line.size());
+    std::string answer(line.data(), std::max<ssize_t>(length, 0));
+    if (answer.starts_with(question)) return answer;
+  }
+  return "";
+}
+
+// Each device must give the answers that it first gave. An answer is cut short if the guest moves in the middle of it,
+// so a wrong one counts only if it is repeated.
+void check_devices(uint64_t devices) {
+  constexpr uint64_t kBlocksOfEach = 4;
+  const int port = ::open("/dev/ttyS1", O_RDWR | O_NOCTTY);
+  termios mode{};
+  ::tcgetattr(port, &mode);
+  mode.c_lflag &= ~ECHO;
+  mode.c_oflag = 0;
+  ::cfsetspeed(&mode, B115200);
+  ::tcsetattr(port, TCSANOW, &mode);
+  std::vector<std::string> first(devices * kBlocksOfEach);
+  for (uint64_t turn = 0;; ++turn, std::this_thread::sleep_for(turn < first.size() ? 0ms : 100ms)) {
+    const uint64_t number = turn % first.size();
+    const std::string question = std::to_string(number % devices) + ' ' + std::to_string(number * 1009) + ' ';
+    std::string answer = ask_device(port, question);
+    while (answer.empty() || (answer != first[number] && answer != ask_device(port, question))) {
+      answer = ask_device(port, question);
+    }
+    if (first[number].empty()) first[number] = answer;
+    if (answer != first[number]) ++bad_answers;
+    ++device_answers;
+  }
+}
+
+// The first word of a page is rewrite()'s to check.
+std::string audit() {
+  Page expected{};
+  for (uint64_t seed = 0; const Page& page : memory) {
+    expected.fill(seed += page.words.size());
+    if (!std::equal(page.words.begin() + 1, page.words.end(), expected.words.begin() + 1)) ++bad_pages;
+  }
+  return "ok " + std::to_string(bad_pages) + ' ' + std::to_string(bad_blocks) + ' ' + std::to_string(bad_answers);
+}
+
 std::string answer(const char* request) {
   static const int kDisk = open_disk();
   static const auto kBootId = static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch().count());
@@ -111,9 +166,11 @@ std::string answer(const char* request) {
     if (kDisk >= 0 && ::pread(kDisk, &block, sizeof block, place()) != sizeof block) return "error disk";
     return "ok " + std::to_string(block.words[0]);
   }
+  if (std::string_view(request).starts_with("ping")) return "ok";
+  if (std::string_view(request).starts_with("audit")) return audit();
   if (!std::string_view(request).starts_with("stat")) return "error request";
   std::string text = "ok " + std::to_string(kBootId);
-  for (const auto* count : {&pages_written, &bad_pages, &blocks_read, &bad_blocks})
+  for (const auto* count : {&pages_written, &bad_pages, &blocks_read, &bad_blocks, &device_answers, &bad_answers})
     text += ' ' + std::to_string(*count);
   return text;
 }
@@ -144,12 +201,13 @@ int main() {
     std::fputs("baton-guest runs inside a guest, whose first disk it overwrites. See scripts/build-guest.\n", stderr);
     return 2;
   }
-  std::vector<Page> memory(std::max(setting("fill"), setting("hot")) * kPagesInAMiB);
+  memory.resize(std::max(setting("fill"), setting("hot")) * kPagesInAMiB);
   for (uint64_t seed = 0; Page & page : memory) page.fill(seed += page.words.size());
   if (setting("hot") > 0) {
-    std::thread(rewrite, std::ref(memory), setting("hot") * kPagesInAMiB, setting("dirty") / 4).detach();
+    std::thread(rewrite, setting("hot") * kPagesInAMiB, setting("dirty") / 4).detach();
   }
   if (setting("disk_load") > 0) std::thread(load_disk).detach();
+  if (setting("devices") > 0) std::thread(check_devices, setting("devices")).detach();
   for (const char* input : {"/dev/input/event0", "/dev/input/event1"}) {
     std::thread(obey_power_button, ::open(input, O_RDONLY)).detach();
   }

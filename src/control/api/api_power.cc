@@ -19,9 +19,6 @@ absl::StatusOr<Calls::Write> plan_power(const Context& context, const v1::PowerR
     return refused("VM {} is simulated, so it runs until it is deleted", name);
   if (record.deleting()) return refused("VM {} is being deleted", name);
   if (!context.is_current(record)) return refused("VM {} has not been found since the store was restored", name);
-  if (!record.migration().empty()) {
-    return refused("VM {} is migrating; wait for migration {} or cancel it", name, record.migration());
-  }
   if (power == cluster::VmRecord::ON && !migration::is_powered_off(record)) {
     return refused("VM {} has not stopped; 'baton vm show {}' says what it is doing", name, name);
   }

@@ -102,6 +102,7 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
   }
   if (event.has_described() && unrecorded_) description_ = event.described();
   if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
+  if (event.has_never_ran()) never_ran_ = event.attempt();
   if (event.has_powered_off()) {
     powered_off_epoch_ = event.powered_off().epoch();
     actions.note("guest_powered_off");
@@ -262,6 +263,7 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
     change.mutable_ending()->MergeFrom(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
                                                      "host " + host_.name.value + " restarted during the attempt"));
   }
+  if (kind == Change::REFUSE && attempt == never_ran_) change.mutable_ending()->set_never_granted(true);
   return change;
 }
 

@@ -156,6 +156,8 @@ class Custody {
   // The epoch of a process whose guest switched itself off; and of the one that has been asked to.
   uint64_t powered_off_epoch_ = 0;
   uint64_t shutting_down_epoch_ = 0;
+  // The attempt whose copy here has said that it never ran, until another begins.
+  uint64_t never_ran_ = 0;
 
   // The newest attempt that this agent has taken part in. It takes part in each only once.
   uint64_t joined_ = 0;

@@ -109,6 +109,7 @@ Custody::Wish Custody::receive(Actions& actions) {
 
   joined_ = attempt.number();
   ending_ = reason_to_refuse(host_, record().spec());
+  never_ran_ = 0;
   if (ending_) {
     actions.note("turned_away", ending_->failure().detail());
     return change(Change::REFUSE, attempt.number());
@@ -181,10 +182,12 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
     resume_once_claimed(now, actions);
     return std::nullopt;
   }
+  // To an attempt, a cut of the power is the same as a crash.
+  follow_power(actions);
+  if (process_ == Process::kDying) return std::nullopt;
   if (source_) return source_->wants_arm() ? Wish{change(Change::ARM, source_->attempt().value)} : std::nullopt;
   if (!record().has_attempt()) {
     if (record().deleting()) kill("the VM is being deleted", actions);
-    follow_power(actions);
     return std::nullopt;
   }
 

@@ -49,6 +49,10 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
   command.add("-global", "ICH9-LPC.disable_s3=1");
   command.add("-chardev", "socket,id=console,fd=" + command.pass(attachments.console));
   command.add("-serial", "chardev:console");
+  if (attachments.device_port >= 0) {
+    command.add("-chardev", "socket,id=devices,fd=" + command.pass(attachments.device_port));
+    command.add("-serial", "chardev:devices");
+  }
   for (int number = 0; number < settings.nics_size(); ++number) {
     command.add("-netdev", fmt::format("tap,id=nic{},fd={}", number, command.pass(attachments.taps.at(number))));
     command.add("-device", fmt::format("virtio-net-pci,netdev=nic{},mac={},romfile=", number,

@@ -11,6 +11,8 @@ namespace baton::qemu {
 // What the VM's process has opened for QEMU.
 struct Attachments {
   int console = -1;
+  // Only with simulated devices.
+  int device_port = -1;
   // One for each of the spec's NICs.
   std::vector<int> taps;
   // Only with compare_memory.

@@ -32,13 +32,19 @@ struct Qcow2Header {
   }
 };
 
+fs::path owner_link(const fs::path& image) {
+  return image.string() + ".owner";
+}
+
 // The name says what format it is. If the contents did, a guest could rewrite its raw disk to name any file of the
 // host.
 bool check_format(const fs::path& path, const std::string& name) {
+  const bool qcow2 = name.ends_with(".qcow2");
+  // A guest may write what it likes to its raw disk, and must not make itself impossible to move.
+  if (!qcow2 && fs::is_symlink(owner_link(path))) return false;
   const Descriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
   Qcow2Header header{};
   if (!file || ::pread(file.get(), &header, sizeof header, 0) < 0) throw_system_error("cannot read image " + name);
-  const bool qcow2 = name.ends_with(".qcow2");
   if (header.is_qcow2() != qcow2) {
     throw std::runtime_error(fmt::format("image {} is {}qcow2; a name must end in .qcow2 exactly if the image is one",
                                          name, qcow2 ? "not " : ""));
@@ -53,7 +59,7 @@ bool check_format(const fs::path& path, const std::string& name) {
 // The VM's claim lets one host at a time run it. This link, which the storage creates only once, extends that to its
 // disk. QEMU's own locks lapse while the VM is stopped or changes hosts.
 void check_owner(const fs::path& path, const v1::QemuDisk& disk, const VmName& vm) {
-  const fs::path link = path.string() + ".owner";
+  const fs::path link = owner_link(path);
   if (!disk.read_only() && ::symlink(vm.value.c_str(), link.c_str()) != 0 && errno != EEXIST) {
     throw_system_error("cannot create " + link.string());
   }

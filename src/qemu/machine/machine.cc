@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "base/scheduling.h"
 #include "base/system_error.h"
 #include "qemu/machine/command_line.h"
 
@@ -39,12 +40,8 @@ nlohmann::json parameters() {
           {"announce-rounds", 0}};
 }
 
-v1::VmSpec checked(v1::VmSpec spec, const hypervisor::VmArguments& arguments) {
-  if (const std::string problem = problem_with(spec); !problem.empty()) throw std::runtime_error(problem);
-  for (const std::string& feature : features_needed_by(spec)) {
-    if (!arguments.features.contains(feature)) throw std::runtime_error("this host does not offer " + feature);
-  }
-  return spec;
+std::string threads_of(pid_t process) {
+  return "/proc/" + std::to_string(process) + "/task";
 }
 
 std::vector<Nic> nics_for(const VmName& vm, const v1::QemuSettings& settings) {
@@ -67,14 +64,22 @@ Descriptor memory_for(const v1::VmSpec& spec) {
 
 }  // namespace
 
-Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, bool incoming)
+void check_spec(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments) {
+  if (const std::string problem = problem_with(spec); !problem.empty()) throw std::runtime_error(problem);
+  for (const std::string& feature : features_needed_by(spec)) {
+    if (!arguments.features.contains(feature)) throw std::runtime_error("this host does not offer " + feature);
+  }
+}
+
+Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint64_t epoch, int device_port,
+                 bool incoming)
     : arguments_(arguments),
-      spec_(checked(std::move(spec), arguments)),
-      history_(arguments.history),
+      spec_(std::move(spec)),
+      history_(arguments, epoch),
       console_(arguments.run_dir / arguments.vm.value),
       nics_(nics_for(arguments.vm, spec_.qemu())),
       memory_(memory_for(spec_)),
-      process_(command_line(incoming)),
+      process_(command_line(device_port, incoming)),
       monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)) {
   const auto on_vcpus = [this](const nlohmann::json& vcpus) {
     std::set<pid_t> threads;
@@ -86,8 +91,8 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, bool
   monitor_.post({.name = "query-cpus-fast", .on_return = on_vcpus});
 }
 
-CommandLine Machine::command_line(bool incoming) const {
-  Attachments attachments{.console = console_.far_end(), .memory = memory_.get()};
+CommandLine Machine::command_line(int device_port, bool incoming) const {
+  Attachments attachments{.console = console_.far_end(), .device_port = device_port, .memory = memory_.get()};
   for (const Nic& nic : nics_) attachments.taps.push_back(nic.tap());
   return qemu::command_line(spec_, arguments_, attachments, incoming);
 }
@@ -111,7 +116,6 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   } catch (const Monitor::Closed&) {
     console_.flush();
     const std::string how = process_.describe_exit();
-    if (running_) record("stop");
     if (powered_off_) throw PoweredOff{};
     throw std::runtime_error(how);
   }
@@ -120,16 +124,19 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   if (running() && Time::clock::now() >= press_power_button_at_) press_power_button();
 }
 
-void Machine::run() {
-  should_run_ = true;
+void Machine::run(const std::string& from) {
+  if (!std::exchange(should_run_, true)) history_.on_asked_to_run(from);
   keep_running();
 }
 
-void Machine::run_after_migration() {
-  for (const Nic& nic : nics_) nic.announce();
-  run();
+void Machine::start(const std::string& from) {
+  for (const Nic& nic : nics_) {
+    if (from == "migration") nic.announce();
+  }
+  run(from);
   if (nics_.empty()) return;
-  // In case that frame is lost. This also has the guest announce its own addresses, on each of its VLANs.
+  // A restarted guest may have changed hosts too. This also has a guest announce its own addresses, on each of its
+  // VLANs.
   monitor_.post({.name = "announce-self", .arguments = {{"initial", 50}, {"step", 100}, {"max", 550}, {"rounds", 5}}});
 }
 
@@ -160,6 +167,7 @@ void Machine::on_cont_refused(const std::string& why) {
 void Machine::stop() {
   should_run_ = false;
   stopping_ = true;
+  history_.on_asked_to_stop();
   throttle_.on_wake(/*runs=*/false);
   for (Nic& nic : nics_) nic.start_recording();
   // It fails if a disk cannot be flushed. The guest has stopped all the same, and QEMU then fails the migration.
@@ -189,8 +197,7 @@ void Machine::migrate(const std::string& command, const Descriptor& socket) {
 bool Machine::is_parked() const {
   bool readable = false;
   std::error_code error;
-  for (const auto& thread :
-       std::filesystem::directory_iterator("/proc/" + std::to_string(process_.pid()) + "/task", error)) {
+  for (const auto& thread : std::filesystem::directory_iterator(threads_of(process_.pid()), error)) {
     std::string call;
     std::ifstream(thread.path() / "syscall") >> call;
     if (call == std::to_string(SYS_sendmsg)) return true;
@@ -208,17 +215,18 @@ void Machine::on_event(const std::string& name, const nlohmann::json& data) {
   }
   if (name != "RESUME" && name != "STOP") return;
   running_ = name == "RESUME";
-  if (!running_) console_.flush();
-  record(running_ ? "run" : "stop");
+  if (running_) return history_.on_running();
+  console_.flush();
+  history_.on_stopped();
 }
 
-void Machine::record(std::string_view event) const {
-  history_.record(Time::clock::now(), event, {{"vm", arguments_.vm.value}, {"host", arguments_.host.value}});
-}
-
-void Machine::record_throttle(uint32_t percent) const {
-  history_.record(Time::clock::now(), "throttle",
-                  {{"vm", arguments_.vm.value}, {"host", arguments_.host.value}, {"percent", uint64_t{percent}}});
+void Machine::hurry(bool in_pause) {
+  if (std::exchange(hurried_, in_pause) == in_pause) return;
+  std::error_code error;
+  for (const auto& thread : std::filesystem::directory_iterator(threads_of(process_.pid()), error)) {
+    const pid_t id = std::stoi(thread.path().filename());
+    if (!throttle_.is_vcpu(id)) set_haste(in_pause ? Haste::kInPause : Haste::kShortTurns, id);
+  }
 }
 
 }  // namespace baton::qemu

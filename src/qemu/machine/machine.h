@@ -1,13 +1,13 @@
 // One QEMU and what is attached to it: whether its guest runs, and how far its migration has got.
 #pragma once
 
-#include "base/history.h"
 #include "baton/v1/spec.pb.h"
 #include "hypervisor/ipc/poller.h"
 #include "hypervisor/ipc/vm_arguments.h"
 #include "qemu/machine/console.h"
 #include "qemu/machine/launch.h"
 #include "qemu/machine/monitor.h"
+#include "qemu/machine/run_history.h"
 #include "qemu/machine/throttle.h"
 #include "qemu/network/nic.h"
 
@@ -16,10 +16,13 @@ namespace baton::qemu {
 // QEMU has exited because its guest switched itself off.
 struct PoweredOff : std::exception {};
 
+// Throws if the spec is wrong, or asks for what this host does not offer.
+void check_spec(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments);
+
 class Machine {
  public:
-  // Throws, and says why, if this host cannot run the spec.
-  Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, bool incoming);
+  // The spec must have passed check_spec(). Throws, and says why, if it cannot be run. `device_port` may be -1.
+  Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint64_t epoch, int device_port, bool incoming);
 
   const v1::VmSpec& spec() const { return spec_; }
   const char* accelerator() const { return arguments_.features.contains(kKvm) ? kKvm : kEmulation; }
@@ -28,15 +31,16 @@ class Machine {
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }
   std::vector<Nic>& nics() { return nics_; }
+  RunHistory& history() { return history_; }
 
   void watch(hypervisor::Poller& poller) const;
   // Throws once QEMU has exited.
   void on_wake(const hypervisor::Poller& poller);
 
   // QEMU refuses to run a guest while a migration is ending, so it is asked until it does.
-  void run();
-  // The same, for a guest that was on another host, which the network must be told.
-  void run_after_migration();
+  void resume() { run("resume"); }
+  // The same for its first run here, of which the network must be told. `from` is vm.Standing.from.
+  void start(const std::string& from);
   void stop();
   bool should_run() const { return should_run_; }
   // It is known to run, with no command on its way that would stop it. QEMU says RESUME a moment before its
@@ -56,11 +60,12 @@ class Machine {
   bool is_parked() const;
   std::string last_error() const { return process_.last_error(); }
 
-  void record(std::string_view event) const;
-  void record_throttle(uint32_t percent) const;
+  // Real-time priority for the threads that a pause waits for, which are not the vCPUs.
+  void hurry(bool in_pause);
 
  private:
-  CommandLine command_line(bool incoming) const;
+  CommandLine command_line(int device_port, bool incoming) const;
+  void run(const std::string& from);
   void on_event(const std::string& name, const nlohmann::json& data);
   void keep_running();
   void on_cont_refused(const std::string& why);
@@ -68,7 +73,7 @@ class Machine {
 
   const hypervisor::VmArguments& arguments_;
   const v1::VmSpec spec_;
-  const History history_;
+  RunHistory history_;
   Console console_;
   std::vector<Nic> nics_;
   Descriptor memory_;
@@ -86,6 +91,7 @@ class Machine {
   Time refusing_since_ = kNever;
   Time press_power_button_at_ = kNever;
   bool powered_off_ = false;
+  bool hurried_ = false;
 
   std::string migration_;
   uint64_t passes_ = 0;

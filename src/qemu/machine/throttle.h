@@ -14,6 +14,7 @@ namespace baton::qemu {
 class Throttle {
  public:
   void set_threads(std::vector<pid_t> threads) { threads_ = std::move(threads); }
+  bool is_vcpu(pid_t thread) const { return std::ranges::count(threads_, thread) > 0; }
   void set(uint32_t percent);
   uint32_t percent() const { return percent_; }
   // Why it does not work on this host, if it has been tried since it was last 0.

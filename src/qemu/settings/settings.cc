@@ -2,6 +2,7 @@
 #include "qemu/settings/settings.h"
 
 #include <fmt/format.h>
+#include <net/if.h>
 #include <netinet/ether.h>
 #include <xxhash.h>
 
@@ -64,7 +65,9 @@ std::string problem_with_images(const v1::QemuSettings& settings) {
 std::string problem_with_nics(const v1::QemuSettings& settings) {
   if (settings.nics_size() > kMostNics) return fmt::format("a guest can have {} NICs at most", kMostNics);
   for (const v1::QemuNic& nic : settings.nics()) {
-    if (!is_valid_name(nic.bridge())) return fmt::format("\"{}\" is not the name of a bridge", nic.bridge());
+    if (!is_valid_name(nic.bridge()) || nic.bridge().size() >= IFNAMSIZ) {
+      return fmt::format("\"{}\" is not the name of a bridge, which has 15 characters at most", nic.bridge());
+    }
     if (nic.mac().empty()) continue;
     if (const auto mac = parse_mac(nic.mac()); !mac || (mac->front() & kMulticastBit) != 0 || *mac == Mac{}) {
       return fmt::format("\"{}\" is not a unicast MAC address, such as 52:54:00:12:34:56", nic.mac());
@@ -114,7 +117,6 @@ std::string problem_with(const v1::VmSpec& spec) {
   if (spec.memory_bytes() < kLeastMemory || spec.memory_bytes() % kMiB != 0) {
     return "a real guest's memory must be a whole number of MiB, and at least 16MiB";
   }
-  if (!spec.devices().empty()) return "a real guest cannot have --devices";
   if (settings.vcpus() > kMostVcpus) return fmt::format("a guest can have {} vCPUs at most", kMostVcpus);
   for (const std::string& name : {machine_type_of(settings), cpu_model_of(settings)}) {
     if (!is_valid_name(name)) return fmt::format("\"{}\" is not a machine type or CPU model; give no options", name);

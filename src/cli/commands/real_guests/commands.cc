@@ -95,7 +95,7 @@ void add_console(CLI::App& vm, Context& context) {
     const Descriptor console = dial_console(std::filesystem::path(given.run_dir) / given.vm);
     if (!console) throw Error(Exit::kNotFound, fmt::format("no real guest {} runs on this host", given.vm));
     if (Terminal().attach(console) == Terminal::Ended::kByGuest) {
-      throw Error(Exit::kFailed, fmt::format("{} has stopped, or has left this host", given.vm));
+      fmt::print(stderr, "\n{} has stopped, or has left this host.\n", given.vm);
     }
   });
   add_text(command, "VM", &arguments.vm, "Its name")->required();
