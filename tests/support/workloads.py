@@ -11,7 +11,7 @@ from workload import REPOSITORY
 from .cluster import PROGRAMS
 
 _BEYOND_THIS_MACHINE = re.compile(
-    r"need root|`(mount|mkfs\.ext4|ip|iptables\S*|tc)\b.*` failed on this machine|this kernel has no"
+    r"need root|`(mount|mkfs\.ext4|ip|iptables\S*|tc)\b.*` failed on this machine|this kernel has no|real guests cannot run"
 )
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")

@@ -389,3 +389,32 @@ def test_a_host_that_is_called_unreachable_counts_as_sound_unless_a_fault_hit_th
     for host in ("new-0", "new-1"):
         story.add(f"called_unreachable {host}", 20, host=host)
     assert story.summary()["sound_hosts_called_unreachable"] == 1
+
+
+def real_guest():
+    return Story(backend="qemu", memory_mib=128)
+
+
+def restarting_on_its_source(story):
+    story.without("run").change("report", state="failed", reason="peer_lost").add("gave_up", 2.45, **VM, host="old-0")
+    story.change("drain_over", state="incomplete", blocked={"vm-0": "peer_lost"}).change("audit", host="old-0")
+    return story.run("again", 4, "old-0", "restart", epoch=2, step=20, digest="0")
+
+
+def of_promise_2(story):
+    return [violation for violation in story.summary()["violations"] if violation.startswith("promise 2")]
+
+
+def test_a_real_guest_may_restart_only_after_a_crash_of_a_host_that_may_have_had_it():
+    assert of_promise_2(restarting_on_its_source(real_guest()).fault("crash", ["new-0"], 2.46, 3)) == []
+    assert of_promise_2(restarting_on_its_source(real_guest()).fault("kill", ["new-0"], 2.46, 3))
+    assert of_promise_2(restarting_on_its_source(real_guest()).fault("crash", ["new-1"], 2.46, 3))
+    assert of_promise_2(restarting_on_its_source(real_guest()).without("gave_up").fault("crash", ["new-0"], 2.46, 3))
+    assert of_promise_2(restarting_on_its_source(Story()).fault("crash", ["new-0"], 2.46, 3))
+
+
+def test_a_real_guests_blackout_is_the_longest_wait_of_its_migration_and_no_connection_may_break():
+    story = real_guest().add("waited long ago", 0.9, **VM, t_call=0.1).add("waited", 2.55, **VM, t_call=2.41)
+    assert story.summary()["ok"] and story.summary()["blackout_ms"]["max"] == pytest.approx(140)
+    [violation] = story.add("connection_broken", 2.6, **VM).summary()["violations"]
+    assert violation.startswith("connections: ")

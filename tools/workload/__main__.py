@@ -74,6 +74,8 @@ def main():
     plan = Plan(load(arguments.file, arguments.seed, arguments.set))
     # The runner starts programs while gRPC's threads run, and none of them uses its gRPC.
     os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
+    if plan.real_guests and (arguments.share is not None or arguments.merge):
+        raise CannotRun("real guests run on one machine only, which has their network")
     if arguments.make_certs:
         return share.make_certificates(plan, _programs(), arguments.out)
     if arguments.share is not None:

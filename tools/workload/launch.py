@@ -8,6 +8,7 @@ from .fleet import Fleet, Paths
 from .machine import delay, emulators, linux, sandbox, wall_clock
 from .machine.cores import Cores, confined_to
 from .machine.network import Fabric, Loopback
+from .real_guests import setup as real_guests
 from .run import Run
 
 _PROGRAMS = (
@@ -39,7 +40,7 @@ def _needs_namespaces(plan):
     workload = plan.workload
     capped = any(host.group.link_mbit or workload.network.rack_uplink_mbit for host in plan.real_hosts)
     on_real_nodes = [fault for fault in workload.faults if plan.real_hosts or fault.target in schema.CONTROL_TARGETS]
-    emulated = capped or delay.is_needed(workload.network)
+    emulated = bool(plan.real_guests) or capped or delay.is_needed(workload.network)
     return emulated or any(fault.kind in (*schema.NETWORK_FAULTS, "power_loss") for fault in on_real_nodes)
 
 
@@ -49,6 +50,8 @@ def _check_machine(plan, programs):
         needed = (*needed, wall_clock.LIBRARY)
     if missing := [name for name in needed if not os.access(programs / name, os.X_OK)]:
         raise CannotRun(f"{programs} lacks {', '.join(missing)}; run scripts/build")
+    if plan.real_guests:
+        real_guests.check_machine(programs)
     state = sum(vm.nonzero_bytes for vm in plan.real_vms)
     if state > (available := linux.available_memory()):
         raise CannotRun(
@@ -62,6 +65,9 @@ def _run(plan, paths, isolated, out, alongside):
     fleet = Fleet(plan, paths, network, host_histories=history.make_files_for_hosts(paths.history), cores=cores)
     fleet.make_certificates()
     fleet.add(plan.nodes)
+    if plan.real_guests:
+        real_guests.make_images(plan, paths.storage)
+        real_guests.make_network(plan, network)
     with confined_to(cores.for_hosts):
         emulating = emulators.start(network, plan, paths.programs, paths.history) if isolated else []
 

@@ -84,6 +84,10 @@ def _check_vms(groups, hosts):
         free[group.on] -= group.count
         if free[group.on] < 0:
             raise Invalid(f"vms.{i}.count", f"the hosts {group.on!r} are {-free[group.on]} vm_slots short")
+        if group.backend == "qemu" and (hosts[group.on].hollow or group.packed):
+            raise Invalid(f"vms.{i}.backend", "a real guest can be neither packed nor on hollow hosts")
+        if group.backend == "qemu" and group.memory_mib / group.size_spread < 128:
+            raise Invalid(f"vms.{i}.memory_mib", "every real guest needs at least 128")
         for j, devices in enumerate(group.devices):
             _check_devices(devices, hosts[group.on], f"vms.{i}.devices.{j}")
 

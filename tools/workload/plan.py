@@ -40,12 +40,17 @@ class Vm:
         return self.host.group.hollow
 
     @property
+    def is_real_guest(self) -> bool:
+        return bool(self.group.backend == "qemu")
+
+    @property
     def device_count(self):
         return sum(devices.count for devices in self.group.devices)
 
     @property
     def memory_bytes(self):
-        return max(1, round(self.scaled(self.group.memory_mib) / PAGE)) * PAGE
+        unit = MIB if self.is_real_guest else PAGE
+        return max(1, round(self.scaled(self.group.memory_mib) / unit)) * unit
 
     @property
     def amounts(self) -> packing.Amounts:
@@ -54,7 +59,11 @@ class Vm:
     @property
     def nonzero_bytes(self):
         """As it boots. A running VM is asked instead."""
-        return round(self.memory_bytes * (1 - self.group.zero_fraction)) + sum(
+        return round(self.memory_bytes * (1 - self.group.zero_fraction)) + self.device_bytes
+
+    @property
+    def device_bytes(self):
+        return sum(
             each.count * (self.scaled(each.initial_mib) + self.scaled(each.state_mib) + round(each.final_kib * 1024))
             for each in self.group.devices
         )
@@ -75,6 +84,7 @@ class Plan:
         self._keep_to_limits()
         self.real_hosts = [host for host in self.hosts.values() if not host.group.hollow]
         self.real_vms = [vm for vm in self.vms.values() if not vm.hollow]
+        self.real_guests = [vm for vm in self.real_vms if vm.is_real_guest]
         # The hosts of each, by its name.
         self.hollow_processes = deal(self.hosts.values())
         # The names of all that have a program and an address of their own.

@@ -128,7 +128,7 @@ class VmGroup:
     group: str = key(pattern=NAME)
     count: int = 1
     on: str = key()
-    backend: str = not_supported("simulated")
+    backend: str = key("simulated", one_of=("simulated", "qemu"))
     spread: bool = not_supported(False)
     host_skew: float = 0.0
     memory_mib: float = key(64, above=0)

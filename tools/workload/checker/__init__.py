@@ -4,7 +4,7 @@ Each rule is a generator of violations, in words. `timeline` first joins the eve
 and faults.
 """
 
-from . import clients, complaints, expectations, figures, gate, hollow, limits, outcomes, ownership
+from . import clients, complaints, expectations, figures, gate, hollow, limits, outcomes, ownership, real_guests
 from .timeline import Timeline
 
 _RULES = (
@@ -35,6 +35,7 @@ _RULES = (
     ("expect", expectations.drains_move_all_that_can_move),
     ("expect", expectations.final_reasons_are_not_retried),
     ("expect", expectations.cordoned_hosts_receive_nothing),
+    ("connections", real_guests.connections_survive),
     ("limits", limits.hosts_keep_to_their_limits),
     ("guest lost", expectations.guests_lose_little),
     ("tenants", expectations.tenants_keep_their_share),

@@ -4,7 +4,7 @@ import collections
 import itertools
 import math
 
-from . import complaints, control_plane, floor, forecasts, tenants
+from . import complaints, control_plane, floor, forecasts, real_guests, tenants
 
 
 def percentile(values, rank):
@@ -31,11 +31,11 @@ def compute(timeline):
         "bottleneck": forecasts.usual_bottleneck(timeline),
         "tenants_kept": _rounded(tenants.goodput_kept(timeline.events["tenants"], drains)),
         "attempts_lost": _attempts_lost(timeline),
-        # These four belong to rollouts and real guests, which the runner does not support yet.
+        # These three belong to rollouts, which the runner does not support yet.
         "rollout_s": None,
         "rollout_over_floor": None,
         "moves_per_vm": None,
-        "blackout_ms": _spread([]),
+        "blackout_ms": _spread(real_guests.blackouts_ms(timeline)),
         "pause_ms": _spread(pause.ms for pause in pauses),
         "pause_without_fault_ms": _spread(pause.ms for pause in pauses if not pause.own_faults),
         # On one clock, and so the figure to trust across machines. It includes the trip of the destination's reply.

@@ -26,6 +26,8 @@ class Timeline:
         self._migrations = {}
         self._latest_attempt = {}
         self._open_pause = {}
+        # By the id of a `stop` event: the destination whose crash may take that copy.
+        self._lost_with = {}
         for event in events:
             self.events[event["ev"]].append(event)
             if handler := getattr(self, f"_on_{event['ev']}", None):
@@ -51,8 +53,10 @@ class Timeline:
         return next((each.host for each in reversed(self.arrivals[vm.name]) if each.t <= t), vm.host.name)
 
     def crashed_after(self, event):
-        """When the host of that event next crashed, if ever."""
-        crashes = (fault for fault in self.faults if fault.kind in schema.CRASHES and event["host"] in fault.hosts)
+        """When the host of that event next crashed, if ever. A real guest's paused copy is lost too if its destination
+        crashes after it has given up, and the guest then restarts."""
+        hosts = {event["host"], self._lost_with.get(id(event))}
+        crashes = (fault for fault in self.faults if fault.kind in schema.CRASHES and not hosts.isdisjoint(fault.hosts))
         return min((fault.began for fault in crashes if fault.began >= event["t"]), default=math.inf)
 
     def excused_delay_s(self, start, end):
@@ -173,6 +177,11 @@ class Timeline:
         self.arrivals[event["vm"]].append(Arrival(event["t_all"], event["host"]))
         if pause := self._open_pause.pop(event["vm"], None):
             pause.run = event
+            if event["from"] == "restart" and pause.attempt and self._gave_up_in(pause):
+                self._lost_with[id(pause.stop)] = pause.attempt.destination
+
+    def _gave_up_in(self, pause):
+        return any(each["vm"] == pause.stop["vm"] and each["t"] >= pause.stop["t"] for each in self.events["gave_up"])
 
     def _on_hollow_run(self, event):
         """No report tells of a recovery on another host, which follows a fence."""

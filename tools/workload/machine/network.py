@@ -102,6 +102,9 @@ class Fabric:
     def entered(self, node):
         return self._links[node].namespace.entered()
 
+    def namespace_of(self, node: str) -> Namespace:
+        return self._links[node].namespace
+
     def drop(self, node, towards=(), coming_from=()):
         """Silently drops the node's packets to and from those nodes (None is everyone). Returns the undoing."""
         link = self._links[node]

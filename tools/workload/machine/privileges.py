@@ -21,14 +21,14 @@ def prepare_machine() -> None:
 
 
 @functools.cache
-def launcher(role: str) -> tuple[str, ...]:
+def launcher(role: str, *more_capabilities: str) -> tuple[str, ...]:
     """The words to put before the command of a "host", "controller" or "store"."""
     if os.geteuid() != 0:
         return ()
     unit = configparser.ConfigParser(strict=False, interpolation=None)
     unit.read_string((_PACKAGING / f"baton-{role}.service").read_text())
     service = unit["Service"]
-    kept = ["dac_override"]
+    kept = ["dac_override", *more_capabilities]
     kept += [name.removeprefix("CAP_").lower() for name in service.get("AmbientCapabilities", "").split()]
     # In a container even root may not raise this limit, so the capability that overrides it stands in for it.
     if "LimitRTPRIO" in service:
