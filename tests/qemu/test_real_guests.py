@@ -106,19 +106,32 @@ def test_a_guest_stops_starts_and_restarts_and_keeps_what_it_has_synced(cluster,
 
 
 @contextlib.contextmanager
-def held_in_handover(cluster, vm, host):
-    """Begins to move a VM from host-0 to host-1, and yields while that host's agent stands at the handover."""
+def held(cluster, vm, to, host, phase):
+    """Begins to move a VM, and yields while the agent of that host, which has test points, stands at the phase."""
     points = cluster.dir / "points"
-    points.mkdir()
-    cluster.restart(host, "--test-points", str(points))
-    (points / f"{host}-handover").touch()
+    (points / "runner.sock").unlink(missing_ok=True)
+    (points / f"{host}-{phase}").touch()
     with socket.create_server(str(points / "runner.sock"), family=socket.AF_UNIX) as runner:
         runner.settimeout(PATIENCE_S)
-        migration = cluster.json("migrate", vm, "--to", "host-1", "--no-wait", *PATIENT)["name"]
+        migration = cluster.json("migrate", vm, "--to", to, "--no-wait", *PATIENT)["name"]
         with runner.accept()[0]:
-            os.kill(cluster.program(host)["pid"], signal.SIGSTOP)
-            cluster.run("migration", "cancel", migration, "--no-wait")
             yield migration
+
+
+def give_test_points(cluster, *hosts):
+    (cluster.dir / "points").mkdir()
+    for host in hosts:
+        cluster.restart(host, "--test-points", str(cluster.dir / "points"))
+
+
+@contextlib.contextmanager
+def held_in_handover(cluster, vm, host):
+    """From host-0 to host-1, with no second attempt. The agent stays stopped."""
+    give_test_points(cluster, host)
+    with held(cluster, vm, "host-1", host, "handover") as migration:
+        os.kill(cluster.program(host)["pid"], signal.SIGSTOP)
+        cluster.run("migration", "cancel", migration, "--no-wait")
+        yield migration
 
 
 def test_a_source_never_resumes_if_its_destination_may_have_run_the_guest(cluster, disk):
@@ -286,8 +299,35 @@ def test_no_page_differs_in_many_migrations_of_busy_guests(cluster, images):
 
     with ThreadPoolExecutor() as pool:
         migrations = sum(pool.map(move_again_and_again, guests), [])
-    undone = sum(migration["tally"]["pauses_undone"] for migration in migrations)
+    # A migration may be reported before its source's count has come.
+    undone = sum(migration.get("tally", {}).get("pauses_undone", 0) for migration in migrations)
     retried = sum(migration["attempts"] - 1 for migration in migrations)
     print(f"{len(migrations)} migrations, {undone} undone pauses, {retried} attempts lost")
     assert undone > 0
     assert "checksum_mismatch" not in "".join(log.read_text() for log in cluster.dir.glob("host-*/log"))
+
+
+@pytest.mark.skipif("BATON_REAL_KILLS" not in os.environ, reason="it takes minutes; set BATON_REAL_KILLS to run it")
+@pytest.mark.parametrize("victim", ["qemu-system-x86_64", "baton-qemu"])
+@pytest.mark.parametrize("role", ["source", "destination"])
+def test_no_synced_write_is_lost_when_a_guests_process_is_killed_in_any_phase(cluster, disk, role, victim):
+    give_test_points(cluster, "host-0", "host-1", "host-2")
+    guest = Guest(cluster, "db", "--disk", disk, settings=BUSY)
+    holders = {"precopy": role, "paused": "source", "handover": role, "cleanup": role}
+    for value, (phase, holder) in enumerate(holders.items(), start=1):
+        assert guest.ask(f"write {value} {value}") == "ok"
+        boot, source = guest.stat().boot, guest.shown()["host"]
+        hosts = {"source": source, "destination": "host-1" if source == "host-0" else "host-0"}
+        with held(cluster, "db", hosts["destination"], hosts[holder], phase) as migration:
+            for pid, command in cluster.processes(hosts[role]).items():
+                if command[0].endswith(victim):
+                    os.kill(pid, signal.SIGKILL)
+        cluster.await_state("migration", migration, "COMPLETED", "FAILED")
+        cluster.await_state("vm", "db", "RUNNING")
+        assert [guest.ask(f"read {slot}") for slot in range(1, value + 1)] == [f"ok {n}" for n in range(1, value + 1)]
+        assert guest.ask("audit") == "ok 0 0 0"
+        eventually(lambda: len(guest.qemu_pids()) == 1, "one QEMU to be left")
+        # It restarts only if the copy that was killed was the one that counted.
+        assert (guest.stat().boot == boot) == ((role == "source") == (phase in ("handover", "cleanup"))), phase
+    cluster.run("vm", "stop", "db")
+    qemu_img("check", "-r", "leaks", cluster.dir / "storage/images" / disk)

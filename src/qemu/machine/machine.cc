@@ -85,6 +85,8 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
     std::set<pid_t> threads;
     for (const auto& vcpu : vcpus) threads.insert(vcpu.at("thread-id").get<pid_t>());
     throttle_.set_threads({threads.begin(), threads.end()});
+    // They have inherited the agent's short turns.
+    for (const pid_t thread : threads) set_haste(Haste::kNone, thread);
   };
   monitor_.post({.name = "migrate-set-capabilities", .arguments = capabilities()});
   monitor_.post({.name = "migrate-set-parameters", .arguments = parameters()});
