@@ -322,12 +322,15 @@ def test_no_synced_write_is_lost_when_a_guests_process_is_killed_in_any_phase(cl
             for pid, command in cluster.processes(hosts[role]).items():
                 if command[0].endswith(victim):
                     os.kill(pid, signal.SIGKILL)
+            eventually(lambda: not cluster.vm_processes(hosts[role]) or holder != role, "its processes to have gone")
         cluster.await_state("migration", migration, "COMPLETED", "FAILED")
         cluster.await_state("vm", "db", "RUNNING")
         assert [guest.ask(f"read {slot}") for slot in range(1, value + 1)] == [f"ok {n}" for n in range(1, value + 1)]
         assert guest.ask("audit") == "ok 0 0 0"
         eventually(lambda: len(guest.qemu_pids()) == 1, "one QEMU to be left")
-        # It restarts only if the copy that was killed was the one that counted.
-        assert (guest.stat().boot == boot) == ((role == "source") == (phase in ("handover", "cleanup"))), phase
+        # A destination whose QEMU dies before the guest has run says so. One that is killed itself cannot.
+        may_have_run_there = phase == "cleanup" or (phase == "handover" and victim == "baton-qemu")
+        restarts = phase in ("precopy", "paused") if role == "source" else may_have_run_there
+        assert (guest.stat().boot != boot) == restarts, phase
     cluster.run("vm", "stop", "db")
     qemu_img("check", "-r", "leaks", cluster.dir / "storage/images" / disk)

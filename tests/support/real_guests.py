@@ -96,13 +96,13 @@ class Guest:
         with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as console:
             console.settimeout(PATIENCE_S / 8)
             console.connect(str(self.cluster.dir / self.shown()["host"] / "run" / self.name / "console.sock"))
-            # What is typed before the shell has started is lost, so it is typed again at each new prompt.
-            line = f"\necho {tag}:$(echo {request} | nc 127.0.0.1 7):\n".encode()
+            # What is typed before the shell has started is lost in part, so it is typed again when one starts.
+            line = f"\necho {tag}:$(echo {request} | nc 127.0.0.1 7)=\n".encode()
             console.sendall(line)
             heard = b""
             while more := console.recv(4096):
                 heard += more
-                if answer := re.search(rf"{tag}:([a-z0-9 ]*):", heard.decode(errors="replace")):
+                if answer := re.search(rf"{tag}:([a-z0-9 ]*)=", heard.decode(errors="replace")):
                     return answer[1]
                 if b"built-in shell" in heard:
                     heard = heard.replace(b"built-in shell", b"")

@@ -1,1 +1,1 @@
-"""Real Linux guests in a workload: their images, network and specs, their clients, and the rules that only they need."""
+"""Real Linux guests in a workload: their images, network and specs, and what /proc says of them."""

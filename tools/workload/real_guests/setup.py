@@ -32,7 +32,7 @@ _RESERVED_MIB = 80
 def check_machine(programs: Path) -> None:
     """Builds the guest, if need be."""
     environment = os.environ | {"BATON_BIN": str(programs)}
-    for command in ([REPOSITORY / "scripts/build-guest"], [programs / "baton-qemu", "--check"]):
+    for command in ([str(REPOSITORY / "scripts/build-guest")], [str(programs / "baton-qemu"), "--check"]):
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=environment)
         if done.returncode != 0:
             raise CannotRun(f"real guests cannot run here: {done.stdout.strip()[-300:]}")

@@ -13,12 +13,12 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from ..clients import guest
-from ..clients.writers import Writer
 from ..fleet import Fleet
 from ..history import History, Tail
 from ..machine.worker import Worker, serve, sleep_unless
-from . import inspection, setup
+from ..real_guests import inspection, setup
+from . import guest
+from .writers import Writer
 
 Event = dict[str, Any]
 
@@ -92,8 +92,8 @@ class Connection:
 
 
 class GuestWriter(Writer):
-    def __init__(self, connection: Connection, *arguments: Any) -> None:
-        super().__init__(*arguments, None)
+    def __init__(self, connection: Connection, vm: str, rate: float, draws: random.Random, history: History) -> None:
+        super().__init__(vm, rate, draws, history, run_root=None)
         self._connection = connection
 
     async def _try_write(self, slot: int, value: int, where: Event) -> str:
