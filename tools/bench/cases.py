@@ -207,7 +207,8 @@ FAST_HOSTS = [
     _target("idle-pause", {"pause_ms.p50": 3.5}),
     _target("phases", {"guest_lost_ms.max": 300}),
 ]
-_NAMED = {case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM)}
+_REAL_GUESTS = _target("real-guests", _at_most(1.2, 40) | {"blackout_ms.p99": 100})
+_NAMED = {case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS)}
 PUBLIC = [_NAMED.get(name) or Case(name, name) for name in _public_drains()]
 
 _FEWER_MIGRATIONS = {count: with_migrations(count) for count in (20, 200)}

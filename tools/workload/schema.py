@@ -29,7 +29,6 @@ TENANT_WARM_UP_S = TENANT_BASELINE_S + 1
 LEAST_TENANTS_KEPT = 0.45
 FINAL_REASONS = ("stalled", "pause_budget", "legacy_regrowth", "incompatible")
 REASONS = (*FINAL_REASONS, "deadline", "peer_lost", "checksum", "no_capacity", "device", "cancelled")
-_NOT_SUPPORTED = "this version of Baton and its runner does not support it yet; remove it from the workload"
 # About 30 years, which leaves the clock after 1970.
 _LARGEST_CLOCK_STEP_S = 1e9
 
@@ -40,13 +39,8 @@ class Invalid(CannotRun):
 
 
 def key(default=MISSING, **limits):
-    """Limits are `least` (0 unless given), `above`, `most`, `below`, `one_of`, `only` and `pattern`."""
+    """Limits are `least` (0 unless given), `above`, `most`, `below`, `one_of` and `pattern`."""
     return dataclasses.field(default=default, metadata=limits)
-
-
-def not_supported(default):
-    """A key of the format that this runner cannot act on, so only its default is accepted."""
-    return key(default, only=default)
 
 
 table = dataclass(frozen=True, kw_only=True)
@@ -293,8 +287,6 @@ def _parse_scalar(kind, value, path, limits):
     wanted = {str: "a string", bool: "true or false", int: "a whole number", float: "a number"}[kind]
     if type(value) is not kind and (kind, type(value)) != (float, int):
         raise Invalid(path, f"must be {wanted}, not {value!r}")
-    if "only" in limits and value != limits["only"]:
-        raise Invalid(path, _NOT_SUPPORTED)
     if "one_of" in limits and value not in limits["one_of"]:
         raise Invalid(path, f"must be one of {', '.join(limits['one_of'])}, not {value!r}")
     if "pattern" in limits and not limits["pattern"].fullmatch(value):

@@ -45,8 +45,7 @@ void GuestDevices::watch(hypervisor::Poller& poller, const handover::Handover& h
   machine_.devices().flush();
   machine_.devices().watch(poller);
   if (const handover::Source* source = handover.source()) {
-    // Its threads are joined only once the guest runs, and its agent has heard so.
-    if (source->tracking()) receiver_.reset();
+    receiver_.reset();
     if (!source->pause_can_be_undone()) machine_.hurry(Haste::kShortTurns);
     poller.wake_by(sender_.value().next_wake(*source));
   } else if (receiver_) {
