@@ -70,3 +70,44 @@ A thread may be held with QEMU's big lock, which delays the migration's next pas
 On the development machine `/dev/kvm` opens, and no guest runs. So the probe has the firmware run until it resets the machine. There it fails
 earlier, on `-cpu qemu64,enforce`; the path on which KVM works has never run. Hosts offer real guests only with `--qemu`: it is a choice about
 who may run code there, and the probe costs each agent's start 0.15 s.
+
+## A destination that never ran the guest
+
+At first only a live agent could say that no grant had come. A `kill` of the destination's agent in the handover then restarted a guest that had never
+run there, although the process knew better. It now says `never_ran` as it exits, and without an agent it waits, with its QEMU gone, to tell the next.
+A restart is left for the death of `baton-qemu` itself, or of its host, in that round trip.
+
+## Devices
+
+The simulated devices are driven by the same `sim::Machine` as in `baton-vm`, with one page of memory, and `WholeSender` joins that to QEMU. So they regrow
+and are acknowledged by code that the simulated VMs' tests cover. The guest reaches them by a serial port, and not by the prototype's `ivshmem`: QEMU
+does not track writes to that, and a mailbox would have had to be restored after each load. It reads their state; they compute nothing for it.
+
+## The blackout
+
+A client that asks every 2 ms always has a request in the source's tap during the pause. QEMU reads that one and drops it, so the tap's queue is
+no use, and a packet socket records instead. Sent again under the client's address, a frame would teach the switches that the client is on the source.
+QEMU's own announcement comes when it has loaded, before the grant, and would steal the address from a source that then resumes; so it is turned off.
+
+One guest of 256 MiB, 6 migrations, on 32 cores at a load of about 30: the client's socket counted no retransmission, pauses were 12 to 14 ms where seen, and the
+longest waits 93 to 130 ms. The new vCPU thread had by then used 108 to 132 ms of processor time, nearly all in user mode. We take that to be the
+emulator translating the guest's code afresh, which KVM would not do. It was not profiled, and the run was not repeated without the recorder.
+
+## What was run
+
+All on a shared machine at loads of 25 to 250, so no time here is a benchmark.
+
+| Run | Result |
+| --- | --- |
+| 1,000 migrations of four guests that dirty 20 MiB/s and do direct disk I/O, two with two vCPUs, comparing all memory | No difference, 186 undone pauses, no attempt lost. A page changed behind QEMU's back is found (`TheFullComparisonFindsAPageThatTrackingMissed`) |
+| `kill -9` of QEMU or `baton-qemu`, on either host, in four phases | No synced write lost, and a restart only where the rule says |
+| Debian 12 with GRUB and systemd on qcow2, 2 GiB, 2 vCPUs, writing and syncing over ssh, moved 6 times | The session stayed open, every checksum held, `vm stop` shut it down, and `qemu-img check` found nothing. Pauses of 38 to 146 ms |
+| A guest that dirties 150 MiB/s on a link of 400 Mbit/s, with `needs_throttle` | Moved in 19 s, after steps of 75, 94 and 99%. It needs little processor time to write that much, so the first two hardly slowed it |
+
+## Not done
+
+- No comparison with `virsh migrate`.
+- A flush of the disks just before the pause might shorten it. The stock Debian's longer pauses were not looked into.
+- `baton-qemu` does not check the host's free memory, as `baton-vm` does. Only placement counts it.
+- `migration explain` and the progress view call QEMU's stream a device.
+- The console is not carried by the API, so it is reached only on the guest's host.
