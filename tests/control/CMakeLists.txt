@@ -16,4 +16,5 @@ endforeach()
 add_executable(control_bench EXCLUDE_FROM_ALL bench.cc)
 target_link_libraries(control_bench PRIVATE baton_control baton_memory_store)
 baton_test(turnstile_test SOURCES turnstile_test.cc USES baton_turnstile)
-baton_test(limits_test SOURCES agent_version_test.cc bounds_test.cc call_queue_test.cc USES baton_control)
+baton_test(limits_test SOURCES agent_version_test.cc bounds_test.cc call_queue_test.cc core_thread_test.cc
+           USES baton_control Boost::headers)

@@ -35,7 +35,9 @@ void Reachability::on_session_changed(const Host& host) {
     // Hosts that have never been here are not missing, so a crowd of them shows only in how fast they come.
     const Duration earned = std::max(crowd_until_, context_.now()) - context_.now() + kWaitForEachMissing;
     const Duration wait = std::max<Duration>(earned, kWaitForEachMissing * std::ssize(doubts_));
-    crowd_until_ = context_.now() + std::min(wait, time_to_call_again());
+    // One that lost its place in a large crowd may wait out a call, and then be redirected.
+    const Duration longest = time_to_call_again() + 2 * Pulse::for_fleet(context_.fleet.hosts().size()).spread;
+    crowd_until_ = context_.now() + std::min(wait, longest);
   }
   suspect(host, time_to_call_again());
 }

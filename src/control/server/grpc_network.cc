@@ -21,6 +21,9 @@ constexpr int kMostUnheard = 64;
 constexpr Duration kHelloWithin = 10s;
 constexpr int kMostGossipInFlight = 32;
 constexpr Duration kGossipGoesStale = 1s;
+// About a millisecond of the core thread.
+constexpr int kReportsAtOnce = 40;
+constexpr Duration kLongestWaitOfReports = 500ms;
 
 // How often a controller whose certificate was refused is called again, to see whether it has a new one.
 constexpr Duration kRedialEvery = 2s;
@@ -346,9 +349,16 @@ void ColleagueService::on_gossip(UnaryCall& call, const grpc::ByteBuffer& bytes)
   if (!grpc::SerializationTraits<cluster::Gossip>::Deserialize(&copy, &gossip).ok()) {
     return call.fail(absl::InternalError("the bytes that came are not gossip"));
   }
+  if (core_.overloaded() || reports_.longest_wait() > kLongestWaitOfReports) drop_progress(gossip);
+  google::protobuf::RepeatedPtrField<cluster::Gossip::Report> reports;
+  reports.Swap(gossip.mutable_reports());
   // The rest includes the only sign of life of the hosts that its sender serves for us.
-  if (core_.overloaded()) drop_progress(gossip);
   if (!core_.full()) core_.run([this, gossip = std::move(gossip)] { controller_.on_gossip(gossip); });
+  for (auto next = reports.begin(); next != reports.end();) {
+    cluster::Gossip part;
+    while (next != reports.end() && part.reports_size() < kReportsAtOnce) *part.add_reports() = std::move(*next++);
+    reports_.add([this, part = std::move(part)] { controller_.on_gossip(part); });
+  }
   call.respond(cluster::Told{});
 }
 

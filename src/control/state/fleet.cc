@@ -357,7 +357,9 @@ void Fleet::apply_vm(const std::string& name, const std::string* value, Revision
   for (Listener* listener : listeners_) listener->on_vm(before, vm, revision);
 
   auto hosts = hosts_named(before);
-  if (vm) std::ranges::copy(hosts_named(vm->record), std::back_inserter(hosts));
+  for (auto& host : vm ? hosts_named(vm->record) : std::vector<std::string>{}) {
+    if (std::ranges::count(hosts, host) == 0) hosts.push_back(std::move(host));
+  }
   for (const auto& host : hosts) {
     for (Listener* listener : listeners_) listener->on_host_load(host_entry(host));
   }
