@@ -39,6 +39,7 @@ def write(results, folder):
         ("With capacities declared", cases.DECLARED, partial(_worst_runs, cases.DECLARED)),
         ("Every public drain", cases.PUBLIC, partial(_worst_runs, cases.PUBLIC)),
         ("Drains", cases.TARGETS, _drains),
+        ("Fast hosts", cases.FAST_HOSTS, _fast_hosts),
         ("One VM, against QEMU", [cases.ONE_VM], _one_vm),
         ("2,000 migrations under faults", [cases.WITH_FAULTS], _under_faults),
         (
@@ -47,6 +48,7 @@ def write(results, folder):
             partial(_growth, "migrations", cases.BY_MIGRATIONS),
         ),
         ("From 1 to 16 devices", cases.BY_DEVICES.values(), partial(_growth, "devices", cases.BY_DEVICES)),
+        ("Rollouts", cases.ROLLOUTS, _rollouts),
     ):
         is_measured = any(results.contenders(case) for case in measured)
         paragraphs += [f"## {title}", *(section(results, folder) if is_measured else ["Not measured."])]
@@ -81,6 +83,19 @@ def _markdown(rows):
 def _drains(results, folder):
     yield _picture(folder, "targets", plots.targets(results))
     yield from (_against_target(results, case) for case in cases.TARGETS if results.contenders(case))
+
+
+def _fast_hosts(results, _folder):
+    yield "The roofline is `baton-roofline`, which moves and hashes the same bytes over TLS, on loopback and with no protocol."
+    yield _table(results, cases.FAST_HOSTS, (*_DRAIN, "guest_lost_ms.max"))
+    for case in cases.FAST_HOSTS:
+        yield "\n".join([f"{case.name}:", "", *_verdicts(results, case)])
+
+
+def _rollouts(results, _folder):
+    for case in filter(results.contenders, cases.ROLLOUTS):
+        yield _table(results, [case], dict.fromkeys(("rollout_s", *case.at_most, "pause_ms.p99")))
+        yield "\n".join(_verdicts(results, case))
 
 
 def _one_vm(results, folder):

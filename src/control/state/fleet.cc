@@ -369,6 +369,7 @@ void Fleet::index(const Vm& vm, bool present) {
   const int step = present ? 1 : -1;
   if (vm.revision == 0) return;
   vms_by_generation_[vm.record.generation()] += step;
+  vms_by_group_.set(vm.record.policy().group(), vm.name, present);
   if (!vm.record.deleting()) vms_by_missing_in_[vm.record.missing_in()] += step;
   if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
   if (vm.record.deleting() || !vm.record.leftovers().empty()) set_member(untidy_, vm.name, present);
@@ -507,7 +508,7 @@ void Fleet::apply_rollout(const std::string& name, const std::string* value, Rev
   const bool is_unfinished = value && !rollout.is_over();
   if (!value && rollout.steps.empty()) rollouts_.erase(name);
   for (Listener* listener : listeners_) listener->on_rollout();
-  if (!was_unfinished && !is_unfinished) return;
+  if (was_unfinished == is_unfinished) return;
   for (auto& [host_name, host] : hosts_) {
     if (match_rollouts(host)) unannounced_.push_back(&host);
   }
@@ -523,17 +524,19 @@ void Fleet::apply_rollout_step(const std::string& path, const std::string* value
   rollout.set_step(host.name, value, revision);
   rollout_records_ += rollout.steps.size();
   if (rollout.revision == 0 && rollout.steps.empty()) rollouts_.erase(name);
+  for (Listener* listener : listeners_) listener->on_rollout();
   if (!match_rollouts(host)) return;
   for (Listener* listener : listeners_) listener->on_host_load(host);
 }
 
 bool Fleet::match_rollouts(Host& host) {
-  bool awaits = false;
+  Maintenance left = Maintenance::kNone;
   for (auto& [name, rollout] : rollouts_) {
     rollout.index(host);
-    awaits |= rollout.has_yet_to_begin(host.name);
+    if (rollout.has_yet_to_begin(host.name)) left = Maintenance::kAwaited;
+    if (rollout.awaiting_agents.contains(host.name)) left = std::max(left, Maintenance::kUnconfirmed);
   }
-  return std::exchange(host.awaits_maintenance, awaits) != awaits;
+  return std::exchange(host.maintenance, left) != left;
 }
 
 void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value,

@@ -56,6 +56,15 @@ struct Cordon {
   const v1::Cordon& stored() const { return record.cordon(); }
 };
 
+// What a rollout has yet to do with a host. The lowest is the best to put a VM on.
+enum class Maintenance : uint8_t {
+  kNone,
+  // It was reported done, but its agent has not answered since.
+  kUnconfirmed,
+  // It has yet to be begun, so a VM that is put there will have to move again.
+  kAwaited,
+};
+
 // It stays in the mirror even once it is removed. It may be known from a VM's record before its own arrives.
 struct Host {
   std::string name;
@@ -78,8 +87,7 @@ struct Host {
   uint64_t attempts_ended = 0;
   // It has reported its copies in this generation, or was fenced in it. Otherwise it may hold any VM, and is not up.
   bool accounted_for = false;
-  // A rollout has yet to begin it, so a VM that is put there will have to move again.
-  bool awaits_maintenance = false;
+  Maintenance maintenance = Maintenance::kNone;
 
   const v1::HostSpec& spec() const { return record.spec(); }
   bool registered() const { return revision != 0; }
@@ -181,6 +189,7 @@ class Fleet : public store::Store::Follower {
     virtual void on_migration(const Migration& /*migration*/) {}
     virtual void on_migration_expired(const std::string& /*name*/) {}
     virtual void on_drain(const Drain& /*drain*/) {}
+    // Its record or one of its steps changed.
     virtual void on_rollout() {}
     // An operator changed a link's or an uplink's capacity or cap. A drain's cap comes with on_drain.
     virtual void on_bandwidth() {}
@@ -286,6 +295,7 @@ class Fleet : public store::Store::Follower {
   size_t vms_missing_in(uint64_t generation) const { return count_in(vms_by_missing_in_, generation); }
   // For each name, the hosts whose lists of unrecorded copies have it. See unrecorded.h.
   const Index& hosts_by_unrecorded_vm() const { return hosts_by_unrecorded_vm_; }
+  const Names& vms_in_group(const std::string& group) const { return vms_by_group_[group]; }
   const Names& migrations_of_vm(const std::string& vm) const { return migrations_by_vm_[vm]; }
   const Names& migrations_of_host(const std::string& host) const { return migrations_by_host_[host]; }
   const Names& migrations_of_drain(const std::string& drain) const { return migrations_by_drain_[drain]; }
@@ -295,6 +305,7 @@ class Fleet : public store::Store::Follower {
   size_t running_migrations() const { return running_; }
   bool is_dropped_by_its_drain(const v1::Migration& migration) const {
     const Drain* its = drain(migration.drain());
+    if (its && its->record.out_of_time()) return true;
     return its && (its->stored().state() == v1::Drain::CANCELLED || !its->hosts.contains(migration.source()));
   }
   const Timeline& finished_migrations() const { return finished_; }
@@ -335,7 +346,7 @@ class Fleet : public store::Store::Follower {
   void set_cordon(Host& host, const Cordon& cordon, Revision revision);
   void apply_rollout(const std::string& name, const std::string* value, Revision revision);
   void apply_rollout_step(const std::string& path, const std::string* value, Revision revision);
-  // Returns whether `awaits_maintenance` has changed.
+  // Returns whether `maintenance` has changed.
   bool match_rollouts(Host& host);
   void apply_receipt(const std::string& name, const std::string* value, Revision revision);
   void apply_revocation(const std::string& name, const std::string* value, Revision revision);
@@ -375,7 +386,7 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Rollout> rollouts_;
   // Of rollouts and their steps.
   size_t rollout_records_ = 0;
-  // The start or the end of a rollout may change `awaits_maintenance` for the whole fleet. That is only a preference,
+  // The start or the end of a rollout may change `maintenance` for the whole fleet. That is only a preference,
   // so listeners hear of a few of these hosts at a time.
   std::vector<const Host*> unannounced_;
   BandwidthTable links_;
@@ -411,6 +422,7 @@ class Fleet : public store::Store::Follower {
   Counts vms_by_generation_;
   Counts vms_by_missing_in_;
   Index hosts_by_unrecorded_vm_;
+  Index vms_by_group_;
   Index migrations_by_vm_;
   Index migrations_by_host_;
   Index migrations_by_drain_;
