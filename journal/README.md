@@ -69,6 +69,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [saying-no](saying-no.md): a bound on when a command was given, and what a dry run counts
 - [one-planner](one-planner.md): racks are sharded, and planning is not
 - [a-slow-control-plane](a-slow-control-plane.md): retries before starts, and attempts that outlast a controller's doubts
+- [a-busy-controller](a-busy-controller.md): walks, a mirror that fell behind, one hot key, and what an overloaded controller does
+- [standby-streams](standby-streams.md): a takeover with no handshakes, hedged reads, and a controller's start
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
 - [many-machines](many-machines.md): runs on 52, and what a real network does to short queues
 - [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)

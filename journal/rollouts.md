@@ -45,7 +45,7 @@ in one turn, on every controller at once, and a controller takes a turn of a sec
 ## What remains
 
 - **Rollouts at scale are unmeasured**: time over the floor, moves a VM, the API's p99 and memory, on `rollout.toml` and
-  `rollout-fleet.toml`, and the comparison with a script that drains in waves. Placements still share one newest-cordon key.
+  `rollout-fleet.toml`, and the comparison with a script that drains in waves.
 - Only one order of hosts is built: racks in turn, and names in turn within each. A second, such as the emptiest first, is to be compared.
 - Nothing measures how evenly a fleet ends loaded.
 - The simulator has no rollouts or dying workers. The runner has no `rollout` or `spread`, and checks no rollout's limits.
