@@ -86,6 +86,26 @@ TEST_F(OverloadTest, AControllerThatStaysLateLeavesItsRacksAndThePlanningToAnoth
   EXPECT_GT(late.controller.stats().sessions, 0);
 }
 
+TEST_F(OverloadTest, AmongHundredsOfMigrationsOnlyThePlannerIsSentEveryReportOfProgress) {
+  start_controller();
+  add_host("source", {.rack = "big", .slots = 600});
+  add_host("destination", {.rack = "big", .slots = 600});
+  add_vms(500, "source");
+  start_drain("selector { hosts: 'source' } limits { at_once: true }");
+  wait(10s);
+  ASSERT_EQ(asked->controller.stats().running_migrations, 500);
+  const std::string name = record("source-vm0").migration();
+  for (int report = 0; report < 6; ++report) {
+    report_progress("source-vm0", "total_bytes: 100 left_bytes: 50");
+    wait(300ms);
+  }
+  for (Node& node : nodes) {
+    asked = &node;
+    const bool hears_all = &node == &planner() || &node == host("source").node;
+    EXPECT_EQ(migration(name).timeline().samples_size(), hears_all ? 6 : 3) << node.name;
+  }
+}
+
 TEST_F(OverloadTest, ACordonOfOneHostStopsOnlyThePlacementsToThatHost) {
   const store::Transaction to_b = held_placement("b");
   call(&Api::cordon_hosts, "selector { hosts: 'c' } reason: 'test'").value();
