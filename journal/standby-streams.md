@@ -25,7 +25,7 @@ A host that arrives on its standby stream is not redirected, since a controller 
 | Before | 4 | 4.5 | 643 |
 | With standby streams | 6 | 1.7 | 721 |
 
-The runs differ in their number of controllers, and in more. **Nothing here has been run at 40,000 hosts.** By arithmetic a controller then has 6,700 streams of each kind, at 120 KiB each.
+The runs differ in their number of controllers, and in more. **No takeover has been run at 40,000 hosts.** By arithmetic a controller then has 6,700 streams of each kind, at 120 KiB each.
 A second loss within about 25 s of the first finds some hosts with no standby stream yet.
 
 ## Hedged reads
@@ -51,7 +51,11 @@ With 10,000 hosts at a load of 100, the slowest call across a restart of all con
 The first try nearly collapsed. In a cold start of 10,000 hosts at a load of 100, attachments twice fell to about one a second, and 560 hosts were called unreachable. 2,000 agents share one thread that
 makes channels. It took them in order, and made one even for a call that had been given up. It now takes the newest first and skips those.
 
-After the restart, 53 stragglers were called unreachable 14 s in. The wait after a crowd now lasts longer in a large fleet.
+That was not enough at full size. On an idle machine `fleet.toml` took 213 s to start, against 66 to 80 with turns, and kept 24 cores busy. The run was cut off soon after, so it gave no other figure.
+Hosts were started at 5,000 a second, and each needs about three handshakes: its first call, a redirect and its standby stream. We infer that calls timed out and were made again.
+A process now starts a host only while fewer than 16 have yet to attach. Later calls have no turns, so a restart of all controllers at 40,000 hosts may still swamp one machine.
+
+After the restart at 10,000 hosts, 53 stragglers were called unreachable 14 s in. The wait after a crowd now lasts longer in a large fleet.
 
 About 1,000 connections a controller were left open with no call in that cold start, until the controller's sweep ended them. They seem to be channels that gRPC 1.51 does not close if
 they are dropped late in their handshake. That was not confirmed.

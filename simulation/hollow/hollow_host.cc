@@ -142,6 +142,10 @@ HollowHost::HollowHost(Commons& commons, const Share::Host& plan, Cable& uplink,
 
 HollowHost::~HollowHost() = default;
 
+bool HollowHost::attached() const {
+  return run_ && run_->agent().stats().attached;
+}
+
 void HollowHost::start() {
   if (!run_) run_ = std::make_unique<Run>(*this);
 }
