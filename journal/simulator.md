@@ -332,3 +332,11 @@ Then ten million migrations with faults, and 100,000 seeds that lose records, on
 | 915012647 | [After a lost pause, no other was thought to fit](bugs/lost-pause-strands-a-busy-guest.md), since fixed |
 
 Last, 900,000 migrations with faults and 25,000 seeds that lose records, from 970000001, on fe2d20b. None failed. The ten million were not run again on that code.
+
+## A mutant that showed a lost branch
+
+Once every host that names its boot had to echo the clock, `any_attempt_prevents_an_adoption` was caught by none of 1,500 seeds, where about 25 used to catch it. That was no shift of the draws.
+The liar named a boot and never echoed it, so no attempt opened from it, and it armed none. It now mostly names no boot, as a legacy peer does.
+
+`attempt_survives_a_destinations_restart` was nearly always caught by the checkers of listings and claims, which end a run before the VM runs twice. `--ignore` lets the run go on, and 39 of its first
+100 failures are then of promise 2.

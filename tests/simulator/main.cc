@@ -9,7 +9,8 @@ namespace baton::simulator {
 namespace {
 
 int replay(const Campaign& campaign, uint64_t seed, bool messages) {
-  const TrialResult result = campaign.trial(seed, {.out = &std::cout, .messages = messages});
+  const TrialResult result =
+      campaign.trial(seed, {.out = &std::cout, .messages = messages, .ignored = campaign.ignored});
   std::cout << fmt::format("seed {}: {}; {} events, fingerprint {:016x}\n", seed,
                            result.violation.value_or("every promise held"), result.events, result.fingerprint);
   return result.violation ? 1 : 0;
@@ -45,6 +46,8 @@ int main(int argc, char** argv) {
       "Run the trials of rollouts and policies. Give this to replay one, too");
   app.add_option("--first-seed", campaign.first_seed, "Seeds count up from this");
   app.add_option("--most-failures", campaign.most_failures, "Stop once this many seeds have failed");
+  app.add_option("--ignore", campaign.ignored, "Go on past findings of these kinds, to see what they lead to")
+      ->check(CLI::IsMember({"listing", "claims"}));
   app.add_option("--threads", campaign.threads, "The result does not depend on it");
   app.add_flag("--branches", branches, "List the branches that were reached, and how often");
   auto* replay = app.add_option("--replay", seed, "Run this one seed, and print what happens");
