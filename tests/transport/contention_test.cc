@@ -69,6 +69,16 @@ TEST_F(ContentionTest, TenantsThatOneConnectionWouldCrowdOutKeepTwoFifthsForGood
   EXPECT_LT(share_beside(1, /*strength=*/20), 0.6);
 }
 
+TEST_F(ContentionTest, TenantsThatOtherHostsCrowdTooAreLeftHalfOfWhatTheyHad) {
+  send(0, 1);
+  // The room that this host leaves does not go to them.
+  for (int review = 0; review < 12; ++review) {
+    send(lower({0.7}, limit_as_share()).bytes_per_s, 0.3);
+    ASSERT_TRUE(contention.limit().known());
+  }
+  EXPECT_NEAR(limit_as_share().bytes_per_s, 0.48, 0.03);
+}
+
 TEST_F(ContentionTest, TenantsThatFallQuietCostLittleAndAreForgottenWithinSeconds) {
   share_beside(1, /*strength=*/5);
   constexpr int kReviews = 48;

@@ -26,8 +26,8 @@ void Contention::begin(Time now, Bytes sent_by_interface) {
   review_at_ = now + tuning_.ping_every / 8;
   sent_by_interface_ = sent_by_interface;
   sent_ = retransmitted_ = in_flight_ = {};
-  others_lately_ = full_ = 0;
-  limit_ = {};
+  others_lately_ = full_ = uncrowded_ = 0;
+  limit_ = for_half_ = {};
 }
 
 void Contention::review(Time now, Bytes sent_by_interface, Bytes in_flight, bool wanted_more, double weight) {
@@ -55,6 +55,26 @@ void Contention::review(Time now, Bytes sent_by_interface, Bytes in_flight, bool
     connections_ = std::max(connections_, Channel{2}) - 1;
   }
   leave_room(now, total, others, wanted_more);
+  leave_half(own, others);
+}
+
+// Behind a shared uplink, the room that one host leaves goes to other hosts' migrations, and its tenants seem not to
+// want it. So a host also slows down while they have under half of what they had, until it takes only the other half.
+void Contention::leave_half(double own, double others) {
+  constexpr double kKeptWhileCrowded = 0.995;
+  constexpr double kStep = 1.1;
+  constexpr double kNearlyHalf = 0.48;
+  const bool gone = others < kLeastOthers * std::max(uncrowded_, own);
+  const bool crowded = !gone && others < kNearlyHalf * uncrowded_;
+  uncrowded_ =
+      std::max(others, uncrowded_ * (!gone && (crowded || for_half_.known()) ? kKeptWhileCrowded : kKeptAtEachReview));
+  if (crowded && own > others) {
+    for_half_ = {std::max(own / kTooMuch, uncrowded_ / 2) / kWithHeaders};
+  } else if (gone || for_half_.bytes_per_s > 2 * own) {
+    for_half_ = {};
+  } else if (!crowded) {
+    for_half_.bytes_per_s *= kStep;
+  }
 }
 
 // Traffic that wants little looks like traffic that is crowded out, until it is offered more.

@@ -24,7 +24,7 @@ class Contention {
   // Other traffic is a large part of what leaves the host.
   bool shares_its_link() const { return others_lately_ > most_together_ / 4; }
   // Unknown unless that traffic takes the room that migrations leave it, or is being offered some.
-  Rate limit() const { return limit_; }
+  Rate limit() const { return lower(limit_, for_half_); }
   // Migrations have less than they aim for.
   bool behind() const { return behind_; }
   // To all destinations together.
@@ -36,6 +36,7 @@ class Contention {
 
  private:
   void leave_room(Time now, double total, double others, bool wanted_more);
+  void leave_half(double own, double others);
 
   const Tuning& tuning_;
   // Since the last review.
@@ -53,6 +54,9 @@ class Contention {
   double full_ = 0;
   Rate limit_;
   Time next_offer_{};
+  // What the other traffic had before migrations crowded it; and a limit, while it has under half of that.
+  double uncrowded_ = 0;
+  Rate for_half_;
   Channel connections_ = 1;
   bool behind_ = false;
   bool bold_ = false;
