@@ -29,6 +29,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [dirty-bitmap](dirty-bitmap.md): a summary, so that a pause does not grow with the VM
 - [resuming](resuming.md): an attempt outlives its link, and how long it waits for a new one
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket
+- [fast-hosts](fast-hosts.md): pages, hashing and channels at 100 Gbit/s, and how far the roofline is
+- [default-deadline](default-deadline.md): a deadline that follows the first copy, and early word of a livelock
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
 
 **Being right**
@@ -38,7 +40,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [storage-folder](storage-folder.md): who calls a mount that may hang, what a claim costs, and how two hosts check their mounts
 - [backends](backends.md): typed settings against opaque ones, the test hook, and the journal
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
-- [qemu-process](qemu-process.md): how far `baton-qemu` has got, and two races in undoing a pause
+- [qemu-process](qemu-process.md): real guests: carrying QEMU's stream, undoing a pause, keeping a disk whole, and what is left to do
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
 - [clocks](clocks.md): the planner's monotonic clock and the store's revision, in place of wall clocks
@@ -70,6 +72,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [saying-no](saying-no.md): a bound on when a command was given, and what a dry run counts
 - [one-planner](one-planner.md): racks are sharded, and planning is not
 - [a-slow-control-plane](a-slow-control-plane.md): retries before starts, and attempts that outlast a controller's doubts
+- [a-busy-controller](a-busy-controller.md): walks, a mirror that fell behind, one hot key, and what an overloaded controller does
+- [standby-streams](standby-streams.md): a takeover with no handshakes, hedged reads, and a controller's start
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
 - [many-machines](many-machines.md): runs on 52, and what a real network does to short queues
 - [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)

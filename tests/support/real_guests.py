@@ -17,7 +17,7 @@ from workload import REPOSITORY
 from support.cluster import PATIENCE_S, PROGRAMS, eventually
 
 BOOT = "console=ttyS0 quiet mitigations=off cryptomgr.notests no_timer_check tsc=reliable"
-Stat = collections.namedtuple("Stat", "boot pages bad_pages blocks bad_blocks")
+Stat = collections.namedtuple("Stat", "boot pages bad_pages blocks bad_blocks answers bad_answers")
 
 
 @functools.cache
@@ -67,12 +67,22 @@ class Guest:
         images = ("--kernel", "kernel", "--initrd", "initrd", "--append", f"{BOOT} {settings}")
         cluster.run("vm", "create", name, "--on", "host-0", "--memory", "128MiB", *images, *flags)
 
+    @classmethod
+    def existing(cls, cluster, name):
+        guest = cls.__new__(cls)
+        guest.cluster, guest.name = cluster, name
+        return guest
+
     def shown(self):
         return self.cluster.json("vm", "show", self.name)
 
     def ask(self, request):
         """Has the shell on its console put a request to baton-guest. Waits for both to have started."""
         return eventually(lambda: self._try_to_ask(request), f"{self.name} to answer {request}")
+
+    def type(self, command):
+        """Its shell must have started."""
+        self.cluster.run("vm", "console", self.name, input=f"{command}\n")
 
     def stat(self):
         return Stat(*map(int, self.ask("stat").split()[1:]))
@@ -86,13 +96,13 @@ class Guest:
         with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as console:
             console.settimeout(PATIENCE_S / 8)
             console.connect(str(self.cluster.dir / self.shown()["host"] / "run" / self.name / "console.sock"))
-            # What is typed before the shell has started is lost, so it is typed again at each new prompt.
-            line = f"\necho {tag}:$(echo {request} | nc 127.0.0.1 7):\n".encode()
+            # What is typed before the shell has started is lost in part, so it is typed again when one starts.
+            line = f"\necho {tag}:$(echo {request} | nc 127.0.0.1 7)=\n".encode()
             console.sendall(line)
             heard = b""
             while more := console.recv(4096):
                 heard += more
-                if answer := re.search(rf"{tag}:([a-z0-9 ]*):", heard.decode(errors="replace")):
+                if answer := re.search(rf"{tag}:([a-z0-9 ]*)=", heard.decode(errors="replace")):
                     return answer[1]
                 if b"built-in shell" in heard:
                     heard = heard.replace(b"built-in shell", b"")
