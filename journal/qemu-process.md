@@ -103,6 +103,11 @@ All on a shared machine at loads of 25 to 250, so no time here is a benchmark.
 | `kill -9` of QEMU or `baton-qemu`, on either host, in four phases | No synced write lost, and a restart only where the rule says |
 | Debian 12 with GRUB and systemd on qcow2, 2 GiB, 2 vCPUs, writing and syncing over ssh, moved 6 times | The session stayed open, every checksum held, `vm stop` shut it down, and `qemu-img check` found nothing. Pauses of 38 to 146 ms |
 | A guest that dirties 150 MiB/s on a link of 400 Mbit/s, with `needs_throttle` | Moved in 19 s, after steps of 75, 94 and 99%. It needs little processor time to write that much, so the first two hardly slowed it |
+| `real-guests-faults.toml`, seeds 1 to 11, 16 faults each | Nine passed. Seeds 8 and 9 each had one pause over its budget, of 322 and 925 ms, and broke nothing else |
+
+In those two, `baton-qemu` took 76 and 786 ms from the grant to `cont`, where it usually takes 0.2. It asked the tap for its header's size there, and every ioctl on a
+tap waits for the kernel's one lock on all network devices, which each tap that is made or removed holds. That call now comes before the grant. The cause is inferred
+from the code, not traced, and the seeds have not all been run again. QEMU makes such calls itself, as it loads a NIC and perhaps as it starts one.
 
 ## Not done
 

@@ -69,6 +69,7 @@ std::optional<peer::Seal> Receiver::digest() {
   if (stream_.offset() < landed_ || machine_.migration() != "completed") return std::nullopt;
   const std::optional<uint64_t> memory = memory_digest_.advance(machine_.memory());
   if (!memory) return std::nullopt;
+  for (Nic& nic : machine_.nics()) nic.prepare_to_announce();
   peer::Seal seal = stream_.seal(*memory);
   machine_.history().on_arrived(step_, seal.digest());
   return seal;

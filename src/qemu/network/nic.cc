@@ -64,6 +64,7 @@ Nic::Nic(const std::string& bridge, const Mac& guest)
     throw_system_error("cannot create a tap, which takes /dev/net/tun and CAP_NET_ADMIN");
   }
   tap_index_ = static_cast<int>(::if_nametoindex(tap.ifr_name));
+  prepare_to_announce();
 
   const Descriptor socket{::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
   const auto control = [&](unsigned long call, ifreq& request) {
@@ -85,16 +86,17 @@ Nic::Nic(const std::string& bridge, const Mac& guest)
   control(SIOCSIFFLAGS, tap);
 }
 
+void Nic::prepare_to_announce() {
+  ::ioctl(tap_.get(), TUNGETVNETHDRSZ, &header_size_);
+}
+
 void Nic::announce() const {
   // These are broadcasts that the guest has had already, on the source.
   std::array<char, 64> stale{};
   for (int count = 0; count<kMostFramesAtOnce&& ::read(tap_.get(), stale.data(), stale.size())> 0;) ++count;
 
-  // QEMU and the guest have agreed on its size.
-  int header_size = 0;
-  ::ioctl(tap_.get(), TUNGETVNETHDRSZ, &header_size);
   std::vector<uint8_t> frame = announcement_of(guest_);
-  frame.insert(frame.begin(), header_size, 0);
+  frame.insert(frame.begin(), header_size_, 0);
   std::ignore = ::write(tap_.get(), frame.data(), frame.size());
 }
 

@@ -21,7 +21,10 @@ class Nic {
 
   int tap() const { return tap_.get(); }
 
-  // On a destination, just before the guest runs.
+  // On a destination, once QEMU has loaded the guest and set the tap up for it. This waits for the kernel's lock on all
+  // network devices, so it must come before the grant, while the watchdog still covers the pause.
+  void prepare_to_announce();
+  // Just before the guest runs.
   void announce() const;
 
   // On a source. Without CAP_NET_RAW nothing is recorded. Opening and closing take milliseconds, so the guest should
@@ -42,6 +45,7 @@ class Nic {
   Mac tap_address_{};
   int tap_index_ = 0;
   int bridge_index_ = 0;
+  int header_size_ = 0;
 
   Descriptor recorder_;
   bool recording_ = false;
