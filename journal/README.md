@@ -14,6 +14,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue, against paced rates
 - [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic
 - [short-of-cores](short-of-cores.md): the cliff in `drain-2000`, and six steps back from it
+- [measuring-a-drain-fairly](measuring-a-drain-fairly.md): what a cheaper runner changes by itself, which is the pauses and not the drain
 - [what-claims-cost](what-claims-cost.md): under 1% of a drain; the 30% that they were blamed for was a bug in the mirror
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
 - [taking-turns](taking-turns.md): hosts signalled through a bottleneck's queue, before controllers granted reservations
@@ -28,6 +29,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [dirty-bitmap](dirty-bitmap.md): a summary, so that a pause does not grow with the VM
 - [resuming](resuming.md): an attempt outlives its link, and how long it waits for a new one
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket
+- [fast-hosts](fast-hosts.md): pages, hashing and channels at 100 Gbit/s, and how far the roofline is
+- [default-deadline](default-deadline.md): a deadline that follows the first copy, and early word of a livelock
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
 
 **Being right**
@@ -69,6 +72,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [saying-no](saying-no.md): a bound on when a command was given, and what a dry run counts
 - [one-planner](one-planner.md): racks are sharded, and planning is not
 - [a-slow-control-plane](a-slow-control-plane.md): retries before starts, and attempts that outlast a controller's doubts
+- [a-busy-controller](a-busy-controller.md): walks, a mirror that fell behind, one hot key, and what an overloaded controller does
+- [standby-streams](standby-streams.md): a takeover with no handshakes, hedged reads, and a controller's start
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
 - [many-machines](many-machines.md): runs on 52, and what a real network does to short queues
 - [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)
