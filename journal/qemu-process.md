@@ -107,11 +107,11 @@ All on a shared machine at loads of 25 to 250, so no time here is a benchmark.
 
 In those two, `baton-qemu` took 76 and 786 ms from the grant to `cont`, where it usually takes 0.2. It asked the tap for its header's size there, and every ioctl on a
 tap waits for the kernel's one lock on all network devices, which each tap that is made or removed holds. That call now comes before the grant. The cause is inferred
-from the code, not traced, and the seeds have not all been run again. QEMU makes such calls itself, as it loads a NIC and perhaps as it starts one.
+from the code, not traced. Those two seeds then passed, once each, and the others were not run again. QEMU makes such calls itself, as it loads a NIC and perhaps as it starts one.
 
 ## Not done
 
-- No comparison with `virsh migrate`.
+- No benchmark of `real-guests.toml` on a quiet machine, no comparison with `virsh migrate`, and no finished drain of 100 guests at once.
 - A flush of the disks just before the pause might shorten it. The stock Debian's longer pauses were not looked into.
 - `baton-qemu` does not check the host's free memory, as `baton-vm` does. Only placement counts it.
 - `migration explain` and the progress view call QEMU's stream a device.
