@@ -69,12 +69,14 @@ timed by itself. All of these ran on a 32-core machine that others kept busy (a 
 | Workload | Contender | Over floor | Moves a VM |
 | --- | --- | --- | --- |
 | `rollout.toml`, seed 1, before the later changes to the transport | Baton | 1.305 | 1.101 |
-| The same with hollow hosts, seeds 501 to 503, side by side | Baton | 1.16, 1.23, 1.26 | 1.101 each |
+| The same after them, seed 501, in turn | Baton | 1.255 | 1.101 |
+| | The script of waves | 1.361 | 1.248 |
+| With hollow hosts, before them, seeds 501 to 503, side by side | Baton | 1.16, 1.23, 1.26 | 1.101 each |
 | | The script of waves | 1.26, 1.27, 1.35 | 1.26, 1.24, 1.26 |
 | `rollout-fleet.toml` cut to 1,200 hosts and a window of 120, with 2 controllers and no faults, on 4 cores | Baton | 1.21 | 1.100 |
 
 1.1 moves is the least for a window of a tenth of the fleet, if all of the first window is begun at once. The script does better than expected, since a drain prefers empty
-hosts, and those are the ones that it has just done. In the real run a host lost about 0.15 s before its drain and 0.1 s after it. The rest is the copy, which took 3.5 s where
+hosts, and those are the ones that it has just done. In the first real run a host lost about 0.15 s before its drain and 0.1 s after it. The rest is the copy, which took 3.5 s where
 the link allows about 2.6: four sources send to the four or five hosts that are done and have room, and each places all of its VMs before the next such host is back.
 
 ## Drains with too little room
@@ -84,7 +86,7 @@ singly do they compete, and only then do some wait. The simpler test, whether an
 
 ## The simulator
 
-`baton-simulate --rollouts` ran 2,945 seeds with 165,369 migrations, and broke no rule. That was before the later changes to the transport and the store's watch. Only one
+`baton-simulate --rollouts` ran 2,945 seeds with 165,369 migrations, and broke no rule. After the later changes to the transport and the store's watch, 1,002 more with 55,444 broke none. Only one
 rollout in seven ends with every host done, since workers fail hosts and most fleets have a VM that cannot move. So the trial also fails if a host that is easy to empty is left out.
 
 ## What remains
