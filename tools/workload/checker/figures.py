@@ -4,7 +4,7 @@ import collections
 import itertools
 import math
 
-from . import complaints, control_plane, floor, forecasts, rollouts, tenants
+from . import complaints, control_plane, floor, forecasts, real_guests, rollouts, tenants
 
 
 def percentile(values, rank):
@@ -32,8 +32,7 @@ def compute(timeline):
         "tenants_kept": _rounded(tenants.goodput_kept(timeline.events["tenants"], drains)),
         "attempts_lost": _attempts_lost(timeline),
         **rollouts.figures(timeline),
-        # This belongs to real guests, which the runner does not support yet.
-        "blackout_ms": _spread([]),
+        "blackout_ms": _spread(real_guests.blackouts_ms(timeline)),
         "pause_ms": _spread(pause.ms for pause in pauses),
         "pause_without_fault_ms": _spread(pause.ms for pause in pauses if not pause.own_faults),
         # On one clock, and so the figure to trust across machines. It includes the trip of the destination's reply.
