@@ -129,3 +129,72 @@ On a quiet 32-core machine, `drain-2000` at 2 ms, seeds 8101 to 8103, with five 
 | With store batches that fill for 40 ms and not 10, and the control plane at nice -5 | 1.35 / 82 / 2; 1.27 / 69 / 0; 1.31 / 86 / 0 | 264, 230, 283 | 65, 63, 61 |
 
 The longer batches are kept, but only once a batch has several transactions. The priority is not: it helps only where hosts and controllers share cores.
+
+### Why the port takes 1.3 and not 1.15
+
+The hosts are short of processors. 00dfcc2's runner gave them all 32 cores, and this one gives them 27. They and their VMs use about 960 s, and by the
+profile below the emulated delay about 280 more, of the 1,300 s that 27 cores have in such a drain. For 1.12 the two must use about a sixth less. `drain-500`, which has cores to spare, takes 1.14.
+
+In a profile of `drain-500`, the agents have 37% of all samples, the emulated delay 16% and the VMs 11%. Encryption is a sixth of an agent's time. The rest is
+spread over wakes, system calls and packets, with nothing else over a fifth. Two small parts were needless, and are gone: reading the run queue's wait
+at every wake (3.8% of an agent) and pushing every socket every 10 ms outside a pause (2.5%).
+
+We then ran four `drain-500`s at once, on seven cores each, with three seeds. That was too starved, and which cores a run got mattered more than its settings.
+None of these is kept, and none is disproved. Commit 4416a66d has their switches.
+
+| Variant | Drain over floor | Pause p99, ms | CPU s a GiB |
+| --- | --- | --- | --- |
+| As it is | 1.76, 1.44, 1.46 | 119, 122, 131 | 35, 28, 28 |
+| Always one destination | 1.67, 1.45, 1.53 | 103, 139, 127 | 34, 28, 29 |
+| That, with a queue of 3 ms | 1.68, 1.49, 1.32 | 86, 117, 72 | 36, 29, 26 |
+| That, with chunks of 64 KiB instead | 1.67, 1.38, 1.50 | 125, 111, 110 | 34, 26, 29 |
+| That, without the kernel's pacing instead | 1.53, 1.40, 1.41 | 134, 107, 128 | 30, 28, 27 |
+| Five of a rack's ten hosts at a time, for 500 ms | 1.64, 1.35, 1.56 | 110, 93, 117 | 31, 27, 29 |
+| That, with a queue of 3 ms | 1.59, 1.50, 1.43 | 116, 104, 98 | 32, 29, 28 |
+| Five at a time, one destination, 64 KiB and 4 ms | 1.61, 1.47, 1.37 | 119, 110, 63 | 32, 30, 26 |
+
+The shorter queue and no pacing are worth trying at full size first.
+
+### Where a slow pause goes
+
+Means in ms, over the port's three runs of `drain-2000`.
+
+| Pauses | Stop and check | Until `Finish` arrives | Until the source gives up | Until the grant arrives |
+| --- | --- | --- | --- | --- |
+| The middle fifth | 1 | 6 | 5 | 5 |
+| Around the 90th percentile | 1 | 14 | 14 | 13 |
+| The slowest 2% | 1 | 22 | 50 | 16 |
+
+The second and fourth steps each cross the uplink's queue once. It is up to 15 ms long, not the 6 that the window aims at, so those two alone nearly use up a target of 40.
+The third is the last state, and is one to three round trips longer in the slowest pauses, most of which are small VMs. Rounds stopped once the rest
+would take half a round trip at the predicted rate, or about 100 KiB. Our guess is that a connection which has been idle needs several round trips for that, so rounds now go on
+down to 16 KiB for as long as they shrink. That gained nothing that two runs could show (below), and
+`Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause` failed at e300b683, which has it.
+
+### Tenants behind a shared uplink
+
+With one tenant flow on each of three hosts behind one uplink, the tenants kept 0.29 to 0.41 of their rate. A host offered them room, another host's migrations took it, and
+the first concluded that its tenants did not want it. A host now also remembers what its tenants had, and lets that fade ten times more slowly while they are crowded.
+While they have under half of it, it slows down until it takes only the other half. They then kept 0.51 to 0.54, and the drain took 1.07 to 1.14 (three seeds, on a busy machine).
+The cost: tenants who really cut their demand by over half look the same, and hold a host to half of their old rate until the memory has faded, which can take a minute or more.
+
+### Before and after
+
+e300b683 against the code before the port, in turn, on a quiet 32-core machine, with three seeds. **The seven cases ran at the same time and used up the
+processors**, which was a mistake: `real-network` takes 1.08 by itself. So the rows compare the two versions on starved hosts, and say nothing about the targets.
+
+| Case | Before: drain over floor | Pause p99, ms | Attempts lost | After: drain over floor | Pause p99, ms | Attempts lost | Tenants kept, after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `short-queues` | 1.47, 1.36, 1.37 | 223 to 252 | 1, 3, 1 | 1.43, 1.37, 1.36 | 121 to 163 | 4, 0, 0 | |
+| `few-spares` | 2.66, 2.80, 2.48 | 247 to 251 | 1, 2, 4 | 2.43, 2.29, 2.11 | 99 to 121 | 0, 1, 0 | |
+| `busy-links` | 2.03, 2.12, 1.78 | 90 to 102 | 0 | 1.51, 1.50, 1.34 | 82 to 111 | 0 | 0.66 to 0.69 |
+| `real-network` | 2.78, 2.70, 2.78 | 77 to 87 | 0 | 3.00, 2.94, 2.71 | 28 to 30 | 0 | |
+| The same, 4 Cubic tenants | 1.59, 1.60, 1.61 | 84 to 109 | 0, 0, 1 | 1.53, 1.53, 1.39 | 79 to 122 | 0 | 0.61 to 0.63 |
+| The same, 4 BBR tenants | 2.41, 2.32, 2.44 | 137 to 236 | 2, 1, 4 | 2.15, 2.12, 2.18 | 129 to 207 | 0 | 0.74 to 0.76 |
+| One tenant flow behind an uplink | 1.35, 1.28, 1.02 | 71 to 116 | 0 | 1.43, 1.47, 1.45 | 43 to 57 | 0 | 0.63 to 0.64 |
+
+`drain-2000` at 2 ms ran by itself at e300b683, on seeds 8101 and 8102: 1.22 / 64 / 0 and 1.26 / 85 / 0, with an API p99 of 203 and 290 ms. The machine's cores were
+taken away for up to 40 s in each. Other work had landed since the table above, so the gain from 1.35 and 1.27 is not all the transport's.
+
+**Open.** Redirection sometimes withdraws about four attempts between equal hosts that are short of processors, on `short-queues` and on `drain-2000`. The two `short-queues-…`
+reproductions and `many-device-processes-…` passed, but were not run the twenty times that would show a fix.
