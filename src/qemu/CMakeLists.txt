@@ -1,5 +1,5 @@
 # Controllers and the command line use this one too.
-baton_library(baton_qemu_settings SOURCES settings/settings.cc USES baton_base baton_vm_messages fmt::fmt xxhash)
+baton_library(baton_qemu_settings SOURCES settings/settings.cc USES baton_base baton_messages fmt::fmt xxhash)
 
 # An agent asks QEMU what it can do.
 baton_library(baton_qemu_probe

@@ -98,6 +98,7 @@ void BandwidthAllocator::on_heartbeat(const Host& host, const cluster::HostHeart
   Sender& sender = entry->second;
   const cluster::Traffic before = std::exchange(sender.traffic, heartbeat.traffic());
   sender.heard_at = context_.now();
+  sender.has_bulk = heartbeat.backlog().unsent_attempts() > 0;
   if (!added) rack.delivered += Bytes{sender.traffic.delivered_bytes()} - Bytes{before.delivered_bytes()};
   const bool reservation_changed = sender.traffic.reservation() != before.reservation();
   if (reservation_changed) sender.asked_at = context_.now();
@@ -134,6 +135,22 @@ void BandwidthAllocator::tick() {
     const Rate delivered = Rate::of(std::exchange(rack.delivered, {}), kTick);
     rack.mean.bytes_per_s += kNewestShare * (delivered.bytes_per_s - rack.mean.bytes_per_s);
     rack.peak = std::max(rack.mean, Rate{rack.peak.bytes_per_s * (1 - kPeakFading)});
+    if (const size_t most = KNOB(XT, 0); most > 0 && rack.ticks++ % 2 == 0) {
+      std::vector<Sender*> line;
+      double weights = 0;
+      for (auto& [host, sender] : rack.senders) {
+        sender.rests = false;
+        if (!sender.has_bulk || now - sender.sending_since < 1500ms) continue;
+        line.push_back(&sender);
+        weights += drain_part(*sender.host).weight;
+      }
+      for (Sender* each : line) each->credit = std::clamp(each->credit + drain_part(*each->host).weight / weights * std::min(most, line.size()), -2.0, 2.0);
+      std::ranges::stable_sort(line, std::greater{}, &Sender::credit);
+      for (size_t i = 0; i < line.size(); ++i) {
+        line[i]->rests = i >= most;
+        if (i < most) line[i]->credit -= 1;
+      }
+    }
     allocate(name, rack);
   }
   std::erase_if(racks_, [](const auto& entry) { return entry.second.senders.empty(); });
@@ -167,6 +184,7 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     if (needs_room) unreserved -= reserved[i].bytes_per_s / std::max(capacity, reserved[i]).bytes_per_s;
     // A host that the network holds back may only be losing to its neighbours, so it keeps its whole share.
     const bool idle = sender.traffic.limit() == cluster::Traffic::IDLE;
+    if (KNOB(XT, 0)) for_shares.push_back({sender.rests || !sender.has_bulk ? 0.02 : 1, most}); else
     for_shares.push_back({weight, reserved[i].known() ? Rate{} : idle ? std::min(most, demand) : most});
     const double under_cap = std::max(weight, kLeastWeightUnderACap);
     for_caps.push_back(reserved[i].known() ? RateClaim{under_cap * kReservedWeightUnderACap, most}
@@ -179,6 +197,7 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     cluster::Allowance allowance;
     const bool has_share = unreserved < 1 || context_.now() - senders[i]->sending_since > kTimeToShow;
     if (has_share) allowance.set_share_bytes_per_s(std::max(shares[i], reserved[i]).in(1s).count());
+    if (senders[i]->rests) allowance.set_share_bytes_per_s(1);
     allowance.set_cap_bytes_per_s(lower(caps[i], own_cap(*senders[i]->host)).in(1s).count());
     allowance.set_rack_reservation(unreserved < kAmpleLeftOver ? rack.reservations : 0);
     allowance.set_weight(drain_part(*senders[i]->host).weight);

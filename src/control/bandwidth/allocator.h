@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include "base/knob.h"
 #include <map>
 #include <span>
 
@@ -47,6 +48,9 @@ class BandwidthAllocator {
   struct Sender {
     const Host* host = nullptr;
     Time sending_since;
+    double credit = 0;
+    bool rests = false;
+    bool has_bulk = false;
     cluster::Traffic traffic;
     Time heard_at;
     // When it asked for the reservation in `traffic`, and was granted it.
@@ -60,6 +64,7 @@ class BandwidthAllocator {
     // What they have delivered since the last tick, and the mean rate of that.
     Bytes delivered;
     Rate mean;
+    int ticks = 0;
     // The most that its hosts have lately sent together.
     Rate peak;
     // How many it has been granted.

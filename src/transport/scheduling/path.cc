@@ -38,6 +38,7 @@ Bytes Path::window() const {
 
 // Smaller chunks cost more for each byte. But on a slow path, even one worthwhile chunk is too long a queue.
 Bytes Path::least_chunk() const {
+  if (KNOB(XC, 0)) return 1_KiB * KNOB(XC, 0);
   const Bytes in_the_queue = meter_.settled() ? meter_.best().in(short_queue()) : tuning_.largest_chunk;
   return std::max(std::min(in_the_queue * 2 / 3, tuning_.worthwhile_chunk), tuning_.smallest_chunk);
 }

@@ -20,11 +20,12 @@
 
 #include "transport/scheduling/rate_meter.h"
 #include "transport/tuning.h"
+#include "base/knob.h"
 
 namespace baton::transport {
 
 // The queue that migrations keep, in slacks. It covers the time that both hosts take to wake.
-constexpr int kShortQueue = 6;
+#define kShortQueue KNOB(XQ, 6)
 
 // The most that a link has carried is only a lower bound on its capacity.
 constexpr Rate with_room_to_grow(Rate most) {

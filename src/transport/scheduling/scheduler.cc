@@ -479,7 +479,7 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
 // the hosts that will be the last to finish; and even to those, if they lack the processors for smaller chunks. Any
 // host serves as many as it takes to fill its link.
 size_t Scheduler::usual_routes() const {
-  if (!best_path_.known()) return 1;
+  if (!best_path_.known() || KNOB(XR, 0)) return 1;
   const double filled = meter_.rate().bytes_per_s / best_path_.bytes_per_s;
   const Duration queue = kShortQueue * tuning_.slack;
   const bool too_costly = lateness_ > queue && meter_.rate().in(queue) < tuning_.worthwhile_chunk * 3;
@@ -505,7 +505,7 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
         route.serving > 0 ? route.serving < kAttemptsOnARoute && !claim.early : usual < most_usual || is_slow;
     const bool in_the_way = route.kept_clear && !claim.entry->wants_clear_path(now);
     claim.entry->kept_quiet = (link_is_kept || now < route.quiet_until) && claim.urgency != Urgency::kPaused;
-    if (claim.entry->kept_quiet || (claim.urgency > Urgency::kReserved && (link_is_taken || !room || in_the_way)))
+    if (claim.entry->kept_quiet || (claim.urgency > Urgency::kReserved && (link_is_taken || !room || in_the_way || (claim.urgency >= Urgency::kFirstRound && allowance_.share_bytes_per_s() == 1))))
       return claim.entry->held_back = true;
     const bool lagging = route.path.lagging(now);
     if (route.serving++ == 0) {

@@ -148,7 +148,7 @@ class Scheduler {
   Time bulk_allowed_at() const { return std::max(cap_.open_at(), pace().known() ? paced_until_ : Time{}); }
   void pad(Time now, Entry& entry, Channel channel, Bytes bytes);
   void send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk);
-  Rate share() const { return {static_cast<double>(allowance_.share_bytes_per_s())}; }
+  Rate share() const { return {allowance_.share_bytes_per_s() == 1 ? 5e6 : static_cast<double>(allowance_.share_bytes_per_s())}; }
   // Another host of its rack holds a reservation.
   bool gives_way() const {
     return controller_listens_ && allowance_.rack_reservation() != 0 && allowance_.reservation() == 0;

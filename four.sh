@@ -1,0 +1,2 @@
+n=$(($(cat seed 2>/dev/null || echo 8300)+1)); echo $n >seed; i=$n
+for v in "$@"; do c=$((i++%4*8)); ( rm -rf out$c; env $v BATON_BIN=build/bin taskset -c $c-$((c+6)) scripts/workload workloads/drain-500.toml --seed $n --out out$c >log$c 2>&1; python3 steps.py out$c 2>&1 | sed -E '2d;4d;s/first.*moved//;s/ten None//;s/floor [0-9.]+//' | tr -d , | sed "1s/^/$v /" >r$c ) & done; wait; cat r0 r8 r16 r24
