@@ -167,9 +167,9 @@ Means in ms, over the port's three runs of `drain-2000`.
 
 The second and fourth steps each cross the uplink's queue once. It is up to 15 ms long, not the 6 that the window aims at, so those two alone nearly use up a target of 40.
 The third is the last state, and is one to three round trips longer in the slowest pauses, most of which are small VMs. Rounds stopped once the rest
-would take half a round trip at the predicted rate, or about 100 KiB. Our guess is that a connection which has been idle needs several round trips for that, so rounds now go on
+would take half a round trip at the predicted rate, or about 100 KiB. Our guess is that a connection which has been idle needs several round trips for that, so 2a085d99 let rounds go on
 down to 16 KiB for as long as they shrink. That gained nothing that two runs could show (below), and
-`Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause` failed at e300b683, which has it.
+`Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause` failed with it. It is reverted; the figures for e300b683 below include it.
 
 ### Tenants behind a shared uplink
 

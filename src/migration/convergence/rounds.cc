@@ -13,8 +13,6 @@ constexpr Duration kFresh = 50ms;
 constexpr uint32_t kFailuresBeforeThrottling = 2;
 // A round that leaves more than this share of its own size has failed.
 constexpr double kFailingYield = 0.85;
-// About what TCP sends at once on a connection that has been idle. More costs a pause another round trip.
-constexpr Bytes kFirstFlight = 16_KiB;
 constexpr uint32_t kNearMissesBeforeAimingLower = 8;
 
 bool few_rounds_remain(const Situation& situation, Duration until) {
@@ -174,8 +172,7 @@ bool Rounds::wants_round(const Situation& situation) const {
   if (throttle_ > 0 && situation.limits.allowance_for_throttling() - situation.guest_lost < 3 * transfer) return false;
   // A round trip may be long only because a host is late, which the pause's priority will cure.
   const Duration trip = std::min(situation.flow.round_trip, situation.flow.distance + situation.brief_load());
-  const bool brief = transfer <= 500us || (transfer <= trip / 2 && situation.copyable() <= kFirstFlight);
-  if (brief && !situation.load_is_the_limit()) return false;
+  if (transfer <= std::max<Duration>(trip / 2, 500us) && !situation.load_is_the_limit()) return false;
   if (situation.copyable() <= situation.devices.stop_copy() / 8) return false;
   if (!shrinking_ && situation.copyable() < left_after_round_ * 2) return false;
   return situation.devices.waiting().empty() || situation.now - landed_at_ >= std::max(kUpkeep, 3 * last_round_took_);
