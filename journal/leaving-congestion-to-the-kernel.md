@@ -196,5 +196,18 @@ processors**, which was a mistake: `real-network` takes 1.08 by itself. So the r
 `drain-2000` at 2 ms ran by itself at e300b683, on seeds 8101 and 8102: 1.22 / 64 / 0 and 1.26 / 85 / 0, with an API p99 of 203 and 290 ms. The machine's cores were
 taken away for up to 40 s in each. Other work had landed since the table above, so the gain from 1.35 and 1.27 is not all the transport's.
 
+### Against the last version
+
+`drain-2000` at 2 ms, on seeds 8151 to 8153, in turn on a quiet 32-core machine. 63bace47 still has 2a085d99.
+
+| | Three seeds | The cores waited for the machine's host, s |
+| --- | --- | --- |
+| d02db4e4 | 1.74 / 159 / 361; 1.45 / 136 / 44; 1.60 / 156 / 122 | 48, 2, 37 |
+| 63bace47 | 1.26 / 63 / 0; 1.39 / 73 / 8; 1.25 / 75 / 0 | 29, 4, 1 |
+
+The third run of d02db4e4 does not count, since one pause took 304 ms. The others kept every promise. The API's p99 went from 4 to 10 s to
+between 161 and 184 ms. Each commit ran under its own runner, and [the new runner](measuring-a-drain-fairly.md) alone accounts for most of that,
+and for part of the shorter pauses.
+
 **Open.** Redirection sometimes withdraws about four attempts between equal hosts that are short of processors, on `short-queues` and on `drain-2000`. The two `short-queues-…`
 reproductions and `many-device-processes-…` passed, but were not run the twenty times that would show a fix.
