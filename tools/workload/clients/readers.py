@@ -1,4 +1,8 @@
-"""The workload's `api_clients`: each makes 10 get and list calls a second on its own connection, Zipf over VMs."""
+"""The workload's `api_clients`: each makes 10 get and list calls a second on its own connections, Zipf over VMs.
+
+A call is sent when it is due, whether or not the last has been answered, and its time counts from then. So a stall
+shows in every call that it holds up.
+"""
 
 import asyncio
 import itertools
@@ -48,13 +52,20 @@ def _calls(draws, vms, popularity):
 
 
 async def _client(finishing, api, calls, history, due):
-    while not await sleep_unless(finishing, due - time.monotonic()):
+    answered = []
+
+    async def call(method, request, due):
         try:
-            await api.call(*next(calls), timeout_s=1)
+            await api.call(method, request, timeout_s=1)
+            answered.append((round(due, 3), round((time.monotonic() - due) * 1000, 2)))
         except Refused as refusal:
             history.record("trouble", what=f"an API client's {refusal}")
-        due = max(due + 1 / _CALLS_S, time.monotonic())
-    history.record("api_calls", client="reader", ms=api.latencies_ms)
+
+    async with asyncio.TaskGroup() as tasks:
+        while not await sleep_unless(finishing, due - time.monotonic()):
+            tasks.create_task(call(*next(calls), due))
+            due += 1 / _CALLS_S
+    history.record("api_calls", client="reader", due=[t for t, _ in answered], ms=[ms for _, ms in answered])
     await api.close()
 
 
