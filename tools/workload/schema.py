@@ -218,6 +218,7 @@ class Workload:
     store_members: int = key(1, least=1)
     tls: bool = True
     api_clients: int = 0
+    api_hedge_ms: float = 25
     network: Network = Network()
     hosts: tuple[HostGroup, ...] = key()
     vms: tuple[VmGroup, ...] = ()
