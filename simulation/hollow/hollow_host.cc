@@ -63,7 +63,7 @@ class HollowHost::Run final : private host::Clock {
         links_({host.spec_, host.wiring_, lane_, host.commons_.trunks, host.hypervisor_, host.commons_.random()}),
         line_(std::make_unique<host::GrpcControllers>(host.commons_.io, host.commons_.poller,
                                                       [&host] { return host.credentials_; }),
-              host.commons_.switchboard, lane_, host.wiring_.cut_off),
+              lane_, host.wiring_.cut_off),
         provoker_(host.hypervisor_, links_),
         agent_({.spec = host.spec_,
                 .controllers = host.commons_.controllers,

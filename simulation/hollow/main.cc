@@ -69,7 +69,6 @@ class Process {
         commons_{.io = io_,
                  .timeline = timeline_,
                  .trunks = trunks_,
-                 .switchboard = switchboard_,
                  .poller = poller_,
                  .history = history_,
                  .controllers = settings.controllers,
@@ -136,7 +135,6 @@ class Process {
   host::GrpcPoller poller_;
   const History history_;
   Trunks trunks_;
-  Switchboard switchboard_;
   Commons commons_;
   std::map<std::string, Cable> uplinks_;
   std::unordered_map<std::string, HollowHost> hosts_;
