@@ -76,6 +76,7 @@ class HollowHost::Run final : private host::Clock {
   }
 
   Links& links() { return links_; }
+  bool attached() const { return agent_.stats().attached; }
   const ControllerLine& line() const { return line_; }
 
  private:
@@ -134,6 +135,10 @@ HollowHost::HollowHost(Commons& commons, const Share::Host& plan, Cable& uplink,
 }
 
 HollowHost::~HollowHost() = default;
+
+bool HollowHost::attached() const {
+  return run_ && run_->attached();
+}
 
 void HollowHost::start() {
   if (!run_) run_ = std::make_unique<Run>(*this);

@@ -31,6 +31,7 @@ class HollowHost {
   ~HollowHost();
 
   void start();
+  bool attached() const;
   void obey(const Order& order);
   void on_parcel(Parcel parcel);
   void on_trunk_broken(const std::string& address, const std::string& why);
