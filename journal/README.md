@@ -5,14 +5,16 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 
 [bugs/](bugs/) has a file for each bug that was found once Baton was feature-complete: how it showed, its cause, its fix, its test, and
 what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, and [reviews/](reviews/) has the attempts to break the fixes.
-Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fixes were taken over one by one.
 
 **The drain**
 
 - [baseline](baseline.md): the commit that later ones are measured against
-- [real-networks](real-networks.md): the present transport, a limit on the added queue, against paced rates
+- [leaving-congestion-to-the-kernel](leaving-congestion-to-the-kernel.md): the present transport, one window of rate times round trip, against four others
+- [repeated-chunks](repeated-chunks.md): which copy of a stalled chunk counts
+- [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue, against paced rates
 - [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic
 - [short-of-cores](short-of-cores.md): the cliff in `drain-2000`, and six steps back from it
+- [measuring-a-drain-fairly](measuring-a-drain-fairly.md): what a cheaper runner changes by itself, which is the pauses and not the drain
 - [what-claims-cost](what-claims-cost.md): under 1% of a drain; the 30% that they were blamed for was a bug in the mirror
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
 - [taking-turns](taking-turns.md): hosts signalled through a bottleneck's queue, before controllers granted reservations
@@ -27,6 +29,8 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [dirty-bitmap](dirty-bitmap.md): a summary, so that a pause does not grow with the VM
 - [resuming](resuming.md): an attempt outlives its link, and how long it waits for a new one
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket
+- [fast-hosts](fast-hosts.md): pages, hashing and channels at 100 Gbit/s, and how far the roofline is
+- [default-deadline](default-deadline.md): a deadline that follows the first copy, and early word of a livelock
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
 
 **Being right**
@@ -36,6 +40,7 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [storage-folder](storage-folder.md): who calls a mount that may hang, what a claim costs, and how two hosts check their mounts
 - [backends](backends.md): typed settings against opaque ones, the test hook, and the journal
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
+- [qemu-process](qemu-process.md): real guests: carrying QEMU's stream, undoing a pause, keeping a disk whole, and what is left to do
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
 - [clocks](clocks.md): the planner's monotonic clock and the store's revision, in place of wall clocks
@@ -67,6 +72,8 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [saying-no](saying-no.md): a bound on when a command was given, and what a dry run counts
 - [one-planner](one-planner.md): racks are sharded, and planning is not
 - [a-slow-control-plane](a-slow-control-plane.md): retries before starts, and attempts that outlast a controller's doubts
+- [a-busy-controller](a-busy-controller.md): walks, a mirror that fell behind, one hot key, and what an overloaded controller does
+- [standby-streams](standby-streams.md): a takeover with no handshakes, hedged reads, and a controller's start
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
 - [many-machines](many-machines.md): runs on 52, and what a real network does to short queues
 - [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)
@@ -105,4 +112,4 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
   state is a function of its inputs.
 - **Admission keeps nothing for the zero pages of VMs that run**, nor for what another agent in the same cgroup has
   promised. It has not been run under a real cgroup's limit ([memory-allocation.md](memory-allocation.md#in-a-container)).
-- [promises.md](../docs/promises.md) ends with what nothing checks.
+- [The checks' page](../tools/promise_check/README.md) ends with what nothing checks.

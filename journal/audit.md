@@ -2,7 +2,7 @@
 
 The runner's checker was written beside the service, so the two could share a misreading. The audit's rules were written
 from the documents, before its author had seen either. It borrows only the machinery that starts and strikes a fleet.
-[docs/promises.md](../docs/promises.md) has the rules and their results.
+[The checks' page](../tools/promise_check/README.md) has the rules and their results.
 
 ## What it found
 
@@ -246,7 +246,7 @@ the service spent 1.4: 0.7 until the retry was opened, behind about 690 of the d
 that device's state. Both failed on time and stayed where they were, but left alone, either had time to complete.
 
 Now such an attempt goes on, and the drain moves its VM afterwards. That weakens a drain's bar, which
-[promises.md](../docs/promises.md) now says; `drained_hosts_are_barred` had always allowed an attempt that was already open.
+[The checks' page](../tools/promise_check/README.md) now says; `drained_hosts_are_barred` had always allowed an attempt that was already open.
 The retry's delay is unchanged.
 
 **That 1512 then passed shows little**: a seed does not fix the timing, and in that run no VM landed late on a drained host.

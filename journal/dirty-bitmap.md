@@ -27,6 +27,16 @@ on a machine with a load average of 85. The figures for "before" come from the s
 At 100,000 scattered pages the destination is slower than before: each page now costs a cache miss, where the scan was
 sequential. Sending those pages takes 33 ms at 100 Gbit/s.
 
-**What still follows the VM's size** happens once an attempt, outside its pause: that clearing, and the agent's copy of the
-populated bitmap, which took 60 to 90 ms for 2 TiB. A simulated device also searches its own set of dirty blocks
-linearly, one word for each 256 KiB of its state.
+## Nor does a call on the agent's thread
+
+The agent still copied the whole populated bitmap as an attempt began, which took 60 to 90 ms for 2 TiB, and drained the whole dirty one
+as each round began. Every pause on the host waited meanwhile. Two bitmaps that are swapped would make that constant, but would change
+the file that VMs of earlier versions share. A thread would need the round to wait for it. **Chosen:** a round takes its bitmap in
+16,384 words at a time, with each chunk, and counts an estimate of the rest. Up to 4 GiB that is one step, as before. A search through
+pages that have all been written again ends after as many words, by sending one of them.
+
+With the same program and 2 TiB, at a load average of 42: the first round begins in 0.4 ms, a round of every page in 0.4 ms, and the
+worst search takes 0.7 ms. The round's own 64 MiB come from the kernel untouched, and another thread frees them. A simulated device's set
+of dirty blocks now has a summary too.
+
+**What still follows the VM's size** is the clearing as an attempt begins, in the VM's own process and outside any pause.

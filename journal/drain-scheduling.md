@@ -116,6 +116,96 @@ As kept, seeds 1, 2 and 4 of `mixed-destinations` at 2 ms took 1.16, 1.32 and 1.
 **What remains** is the busiest source's share of a contested destination. Shares are worked out for each source rack,
 and nothing divides a destination's link by weight.
 
+## Redirecting by predicted finish time
+
+The rule above asked for a host three times as fast. `few-spares`, started all at once, has links of 700 and 300 Mbit/s,
+so nothing moved and it took 2.26 to 2.48 times its floor. The rule also took two steady reports for proof, and withdrew
+attempts on `busy-links`, whose destinations are all alike.
+
+Predicting a finish time is easy, given the destination's capacity. What the controller has is a lower bound. So the
+whole question is when to believe that bound. The simulator's figures are for 192 drawn fleets, of 1 to 10 sources and 2 to 9
+destinations. In half of them some destinations are 2 to 10 times thinner; the mean is of the 72 of those that start all at once.
+The last column counts the 96 fleets with equal destinations in which anything was redirected.
+
+| A destination's peak is taken for its capacity | Uneven: time over floor | Equal fleets that lost an attempt |
+| --- | --- | --- |
+| The earlier rule | 1.27 | 0 |
+| Whenever another host is about to run dry | 1.20 | 42 |
+| Then, if its senders are below their own peaks by as much as it receives | 1.26 | 7 |
+| The same, whether or not another host is dry | 1.19 | 8 |
+| Counting also what their fastest paths have over this one | 1.16 | 16 |
+| The same, but by twice what it receives | 1.18 | 5; and 32 attempts in a real `drain-500` |
+| By 1.5 times, and its rate has stayed near its peak for a tenth of the time left; remembered. **Kept** | 1.15 | 10; none in `drain-500` |
+
+The first six rows had hosts of 64 slots, which held one fleet up, and adds about 0.02 to their means. In the equal fleets that I
+traced, with a threshold of 1, the host was mostly full and had drawn more than its share. The four where it was not full had
+senders with at most 1.35 times its peak to spare, and `busy-links` showed 0.4. That is where 1.5 comes from.
+
+- **My first guess was work stealing**: move an attempt only when another host is about to run dry, since one that has
+  not begun is as free to move late as early. But a thin host begins its biggest VMs first, and by then they are too far on.
+- **A source's own peak is weak evidence.** In `few-spares` the sources never meet their own limit, and had peaks of
+  150 to 500 of their 1,200 Mbit/s. Taking every source to be as fast as the fastest gained 0.02, and tripled the equal
+  fleets that lost attempts. So a source that has only ever sent to one thin host is not redirected. The worst drawn
+  fleet, with two VMs a source and seven thin hosts of eight, takes 2.4 times its floor where the earlier rule took 1.7.
+- **The verdict must be remembered.** Without that, a 49 MiB VM waited for its turn while its thin host stood idle and
+  so gave no evidence, and then ended the drain 3 s late.
+- **One late report reads too high**: 75 Mbit/s on a link of 60. With "near the peak" at 25%, that host never counted as full, and the
+  drain took 2.3. It is now a factor of 1.5, and the capacity is the mean over the plateau, not the peak.
+- **Leaving thin hosts slack**, by reckoning with 0.75 to 0.85 of their rate, gave 1.47 to 1.62 on `mixed-destinations` against 1.59 to 1.68, and
+  withdrew 74 to 80 attempts against 60. It treats a symptom (below), and is left out.
+- An attempt may have sent a quarter of its VM; a half measured the same (1.143 and 1.145).
+- A declared capacity no longer gives way to a lower measured one in placement. Redirection never looks at what is declared of the
+  host that it judges, which is enough for `UnevenDestinations.NorDoThinLinksThatAreDeclaredToBeWide`.
+
+`mixed-destinations` still withdraws 50 to 60 attempts, and must: blind placement gives the thin hosts 60% of the VMs, and
+they can take 17%. Most have sent about 1% of their state.
+
+**What holds `mixed-destinations` up is the order in which a source serves its paths.** A thin host stood idle for four
+seconds with 43 MB to come. A source serves slow paths beside its usual ones, but only those whose attempts come earlier
+in its queue than the usual ones. Letting a path that is known to be slow in wherever it stands gave 1.39 and 1.32, against 1.68 and 1.59, on the
+same two seeds at a load average of 50 to 80. Two later seeds gave 1.43 and 1.24 against 1.57 and 1.22, where d65fec1 took 1.48 and
+1.40. It raised the pause p99 from about 75 ms to between 91 and 145.
+
+As kept, `few-spares` all at once takes 1.19 and withdraws 7 or 8 attempts.
+
+## The order of attempts that start together
+
+`ack-race` has VMs that need 1.7 s whatever the link does, in a drain whose floor is 1.8 s. The drain starts them first,
+but the source serves attempts by deadline, and deadlines that were set in one millisecond tie. In a slow run such a VM had
+its first pause at 1.46 s and not 0.8. The attempt now carries its rank.
+
+| Seeds 111 to 114 | Time over floor |
+| --- | --- |
+| d65fec1 | 1.32, 1.42, 1.30, 1.28 |
+| Without the rank | 1.31, 1.71, 1.29, 1.36 |
+| With it | 1.30, 1.24, 1.26, 1.27 |
+
+So the new transport was not the cause: d65fec1 has the same slow runs, and took 1.74 on another seed.
+
+## Floors that no drain can reach
+
+**`slow-devices`.** Its floor is the link's 2.6 s. But each device needs 2.2 s for its bulk state, and the quickest VM takes
+2.7 s; with headers and later rounds, about 1.3 times the floor would be fair. On eight cores it takes 2.3 to 2.5 (3.0 at
+d65fec1), and needs 4 s of all eight. At a quarter of the sizes and rates it takes 2.0. The link is then full for three
+seconds, and after that the last VM's devices load alone for 1.5 s, because earlier VMs' memory went ahead of their bulk state. The
+remedy is for a source to send slow devices' state before any VM's memory, which is not done.
+
+I guessed wrongly that attempts were opened too late: the last of six was opened after 2 s. Counting the bulk load in a
+host's lead time opened all six within 0.3 s, and gave 2.00 and 1.93 against 2.04 and 1.97. I took it out. Three seconds
+more lead at the source did nothing either (1.95).
+
+**`legacy`.** Its floor is 0.63 s, and its links are idle because nothing is left to send: every attempt is open after 0.3 s.
+The `down` VMs regrow until 1.75 s and then load for 0.35 s. Each attempt then has up to a 65% chance of regrowth while its only
+acknowledgment is in flight, and the next takes at least 0.4 s. The unluckiest of eight needs three more, which makes 3.3 s,
+or 5.2 times the floor. Baton adds 0.25 to 0.4 s between attempts, of which about 0.15 s is writes to the store and the rest is backoff.
+
+**`flaky-links`** is dark for 9 s, so 1.28 times its floor is the least, and 1.34 with headers and later rounds. The
+transfer resumed within 0.1 s of the end of each outage.
+
+**`faults`** has a floor of 5 s, and its drain lasts as long as its unluckiest VM. In a run that took 5.0, all but three
+VMs had moved after 16.5 s, despite three restarts of sources. The last had been armed towards a host that was then paused for 8 s.
+Its time says which VMs the faults hit, and little about the transport.
+
 ## Single migrations
 
 Eight migrations of 4 MiB on a link of 1 MiB/s cannot all meet a deadline of 12 s that starts for all at once. One now

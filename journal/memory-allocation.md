@@ -26,7 +26,7 @@ Allocating 2 GiB on several threads, under a load average of 95, as wall time / 
 | Collapse, 4 MiB a call | 16 | 860 / 3,422 | 291 / 667 |
 | Private huge pages | 8 | 1,272 / 3,267 | 176 / 335 |
 
-**Chosen.** Files of 256 MiB or more are collapsed into huge pages, 8 MiB a call, by threads that run ahead of the
+**Chosen** at first; [fast-hosts](fast-hosts.md) has since lowered the threshold and paced the threads. Files of 256 MiB or more are collapsed into huge pages, 8 MiB a call, by threads that run ahead of the
 transfer: eight for guest memory and one for each device. A byte for each unit, in the file itself, says who allocates
 it, so the agent helps when it gets there first. If a collapse fails, the unit is populated with small pages. Smaller
 files allocate as they fill, so 2,000 destinations that start together do not all allocate at once.

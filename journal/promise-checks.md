@@ -1,7 +1,7 @@
 # The checks of the promises
 
 Every run of `scripts/check-promises` and `scripts/audit` up to 0.1.0, and how each promise stood then. "Open" and "Now" mean at that time.
-[promises.md](../docs/promises.md) has today's state. [One later round](#a-later-round-on-8fa667c) is at the end.
+[The checks' page](../tools/promise_check/README.md) has today's state. [One later round](#a-later-round-on-8fa667c) is at the end.
 
 ## The runs
 

@@ -1,5 +1,7 @@
 # Draining on a network with delay and other traffic
 
+This transport has been [replaced](leaving-congestion-to-the-kernel.md).
+
 ## The problem
 
 On the network that we had built for it, a drain took 1.1 times its floor. With a round trip of 2 ms it took 3.2 times,

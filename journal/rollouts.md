@@ -12,7 +12,7 @@ The options that were not chosen were reasoned about, and not built.
 | Question | Chosen | Instead of | Why |
 | --- | --- | --- | --- |
 | What is stored | A record with the selector, and a small one for each host that was begun | One record that lists every host | At 100,000 hosts that is over a megabyte, written again at each step |
-| Keeping the window | The write that begins hosts compares the newest-cordon key | A counter in the rollout's record | Every beginning makes a cordon, so that key already orders them, across planners and for late writes. A counter would make workers' calls conflict with the planner |
+| Keeping the window | The write that begins hosts compares and writes a key of its own | A counter in the rollout's record | It orders beginnings across planners and for late writes. A counter would make workers' calls conflict with the planner |
 | Many one-host drains | Up to 32 in one write, four writes a second at most; a finished drain is erased with its cordon | A write for each host | A stream of cordons fails the placements that are under way, and several passes visit every drain on record |
 | Preferring hosts that are done | "Awaits maintenance" is part of a host's offer, which splits placement's indexes | A cost for each host | The search compares only a few hosts, and would miss the first 20 that are done among 40,000 |
 | Halting | Worked out from the steps | A state that the planner writes | No worker can take a host between the failure and the planner's next pass |
@@ -42,16 +42,61 @@ No migration ends there, so this covers a rollout's beginning, and not its stead
 The wrong guess was that one pass over the fleet for each rollout could not matter. Every host changed its place in placement's indexes
 in one turn, on every controller at once, and a controller takes a turn of a second to mean that it was stopped.
 
+## When a host is back
+
+A quick command that broke the agent and exited with 0 freed its place at once, and the host was called unreachable only seconds later. So it could take down
+host after host. Now a host that is reported done counts as out until its agent has shown that it ran after the report.
+
+| Proof | Verdict |
+| --- | --- |
+| A heartbeat that arrives after the report | No: gossip holds one for up to 100 ms, which is longer than such a command takes |
+| The echo of a new cordon's name | No: an agent echoes only one cordon, which may be an operator's, and the host would stay cordoned after its report |
+| The agent syncs a position of the store that is no older than the report | Chosen. Voters already do that, so agents need no change, and the host's own controller writes the result |
+
+A legacy peer of another make syncs nothing, and counts as back once it is attached.
+
+In the first run of `rollout.toml`, nine attempts were lost to hosts that had been reported but whose new agents had not attached. Ranking such hosts with
+those not yet begun was wrong: a test of a full fleet then moved a sixth VM twice, since that host's room was all that had let the next host begin. They now rank in
+between, and three runs on hollow hosts lost no attempt.
+
+A failure's report now also rewrites the rollout's record, which every beginning and every take compares. Before, either could race past a halt.
+
+## Time over the floor
+
+A host waited for the reconciler's pass, 250 ms apart, at each of its steps. Passes are now 10 ms apart in a small window, and 250 ms in one of 1,000. That change was not
+timed by itself. All of these ran on a 32-core machine that others kept busy (a load of 40 to over 200), so the times are only rough; the counts of moves are not affected.
+
+| Workload | Contender | Over floor | Moves a VM |
+| --- | --- | --- | --- |
+| `rollout.toml`, seed 1, before the later changes to the transport | Baton | 1.305 | 1.101 |
+| The same after them, seed 501, in turn | Baton | 1.255 | 1.101 |
+| | The script of waves | 1.361 | 1.248 |
+| With hollow hosts, before them, seeds 501 to 503, side by side | Baton | 1.16, 1.23, 1.26 | 1.101 each |
+| | The script of waves | 1.26, 1.27, 1.35 | 1.26, 1.24, 1.26 |
+| `rollout-fleet.toml` cut to 1,200 hosts and a window of 120, with 2 controllers and no faults, on 4 cores | Baton | 1.21 | 1.100 |
+
+1.1 moves is the least for a window of a tenth of the fleet, if all of the first window is begun at once. The script does better than expected, since a drain prefers empty
+hosts, and those are the ones that it has just done. In the first real run a host lost about 0.15 s before its drain and 0.1 s after it. The rest is the copy, which took 3.5 s where
+the link allows about 2.6: four sources send to the four or five hosts that are done and have room, and each places all of its VMs before the next such host is back.
+
+## Drains with too little room
+
+A drain took from its fullest host first, and so left every host partly full. It now rehearses its hosts together and singly. Only if more VMs are left over together than
+singly do they compete, and only then do some wait. The simpler test, whether any VM is left over, would have held a host back for one VM that fits nowhere.
+
+## The simulator
+
+`baton-simulate --rollouts` ran 2,945 seeds with 165,369 migrations, and broke no rule. After the later changes to the transport and the store's watch, 1,002 more with 55,444 broke none. Only one
+rollout in seven ends with every host done, since workers fail hosts and most fleets have a VM that cannot move. So the trial also fails if a host that is easy to empty is left out.
+
 ## What remains
 
-- **Rollouts at scale are unmeasured**: time over the floor, moves a VM, the API's p99 and memory, on `rollout.toml` and
-  `rollout-fleet.toml`, and the comparison with a script that drains in waves. Placements still share one newest-cordon key.
-- Only one order of hosts is built: racks in turn, and names in turn within each. A second, such as the emptiest first, is to be compared.
-- Nothing measures how evenly a fleet ends loaded.
-- The simulator has no rollouts or dying workers. The runner has no `rollout` or `spread`, and checks no rollout's limits.
-- Nobody else has yet tried it from the runbook on 40 hosts.
-- A VM's own policy: `baton vm set`, its pause budget and allowed loss, groups that stay apart, priority, and audited overrides.
-- The web page, metrics, an alert for a stuck rollout, and the time left. The shell does not complete rollouts' names.
-- Plain drains that finish hosts one after another, wait for room, or take a time limit.
-- Tenants' notice and weekly windows, and emergency drains that override them.
+- **No figure is from a quiet machine, and `rollout-fleet.toml` has not been run at its full size.** `scripts/bench rollouts` runs both. At 1,200 hosts a controller
+  already used half a core for 8 hosts a second, and the full file needs 83. At most 24 hosts are begun in a pass, which is 96 a second in a window of 1,000, and each such pass
+  rehearses every host that is emptying. Expect to have to change both.
+- The simulator has not run a million migrations of rollouts. It takes about 8 ms of a processor for each.
+- Only one order of hosts is built: racks in turn, and names in turn within each. The emptiest first would move fewer VMs twice in an uneven fleet. Nor is there a second way
+  of packing devices, or any measure of how evenly a fleet ends loaded.
+- The web page was looked at in Chromium with 6 real hosts, and with made-up data for 1,000 racks; not with 40,000 hosts behind it.
 - A rollout's limits and settings cannot be changed once it has started, and its reserve is not kept by pool or device model.
+- A drain of over 4,096 VMs does not empty whole hosts first. While a controller does not hear the planner, a host that makes room gets a part of the cap on top of the others'.

@@ -319,7 +319,7 @@ Then five million from 650000001, on 6b60f93. Two failed, neither on safety.
 | Seeds | Cause |
 | --- | --- |
 | 650026934 | A drain waited for room on an absent host, and the trial allowed the 30 minutes only to a migration. With only that mended, the drain ends incomplete on time |
-| 650100896 | An easy VM whose devices had all answered was not paused within its 6 s. [Its host gave way to reservations](bugs/reservations-starve-another-host.md), which is open |
+| 650100896 | An easy VM whose devices had all answered was not paused within its 6 s. [Its host gave way to reservations](bugs/reservations-starve-another-host.md), since fixed |
 
 Then 3.5 million migrations with faults from 901000001, and 30,000 seeds that lose records, on b231a76. None failed.
 
@@ -329,6 +329,14 @@ Then ten million migrations with faults, and 100,000 seeds that lose records, on
 | --- | --- |
 | 913001103 | An easy VM was last in line on a host that had a third of [its rack's cap](bugs/racks-cap-holds-up-an-easy-vm.md), which is open |
 | 915001375 | [Nine loads in a row](bugs/loads-in-a-row-outlast-the-simulators-bound.md), which no service could overlap. The VM moved just as the bound ran out |
-| 915012647 | [After a lost pause, no other was thought to fit](bugs/lost-pause-strands-a-busy-guest.md), which is open |
+| 915012647 | [After a lost pause, no other was thought to fit](bugs/lost-pause-strands-a-busy-guest.md), since fixed |
 
 Last, 900,000 migrations with faults and 25,000 seeds that lose records, from 970000001, on fe2d20b. None failed. The ten million were not run again on that code.
+
+## A mutant that showed a lost branch
+
+Once every host that names its boot had to echo the clock, `any_attempt_prevents_an_adoption` was caught by none of 1,500 seeds, where about 25 used to catch it. That was no shift of the draws.
+The liar named a boot and never echoed it, so no attempt opened from it, and it armed none. It now mostly names no boot, as a legacy peer does.
+
+`attempt_survives_a_destinations_restart` was nearly always caught by the checkers of listings and claims, which end a run before the VM runs twice. `--ignore` lets the run go on, and 39 of its first
+100 failures are then of promise 2.

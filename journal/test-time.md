@@ -33,8 +33,12 @@ The fuzzers got almost no inputs at the lowest priority, so they run by themselv
 
 **The bottleneck** is the compiler. A change to a `.proto` rebuilds nearly everything three times, and has clang-tidy read it again.
 
+**Without root**, on a busy machine: `unit system timed` on 16 cores passed 2,381 tests and skipped 514, in 12 minutes. On 2 cores,
+`quick` passed, but took 35 minutes. The whole suite has not been run on 2 cores.
+
 **Seen once, at a load of about 200, and not explained**
 
 - `test_an_idle_vm_begins_a_new_journal…` failed. We guess that a checkpoint added an input.
 - In `silent-controller-holds-a-restarted-new-host`, a new host was not up within 30 s. We guess that another socket took the port
-  which the script had picked for it. The script now prints that host's log.
+  which the script had picked for it. The script now prints that host's log, and takes ports from outside the kernel's
+  ephemeral range.

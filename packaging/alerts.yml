@@ -124,6 +124,21 @@ groups:
         annotations:
           summary: "A drain left VMs on its hosts, which must not be rebooted. See `baton drain list --state incomplete`."
 
+      # Raise the hour if one host's maintenance takes longer.
+      - alert: BatonRolloutStuck
+        expr: max(baton_rollout_standstill_seconds) > 3600
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A rollout is running, but has finished no host for 75 minutes. `baton rollout show` says why."
+
+      - alert: BatonRolloutHalted
+        expr: max(baton_rollouts{state="halted"}) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A rollout has halted, since too many of its hosts failed. `baton rollout show` lists them."
+
       - alert: BatonAgentRefused
         expr: max(baton_agents_refused) > 0
         for: 1m

@@ -1,10 +1,11 @@
 # The messages that a VM's process needs. It links Protobuf statically, to start fast, so this names no runtime.
 baton_proto(baton_vm_messages
   FILES baton/v1/simulated.proto baton/v1/spec.proto baton/v1/progress.proto baton/journal.proto baton/peer.proto
-        baton/vm.proto)
+        baton/v1/qemu.proto baton/vm.proto)
 
 baton_proto(baton_messages
-  FILES baton/v1/api.proto baton/record.proto baton/cluster.proto baton/control.proto baton/claims.proto
+  FILES baton/v1/api.proto baton/v1/policy.proto baton/record.proto baton/cluster.proto baton/control.proto
+        baton/claims.proto
   USES baton_vm_messages protobuf::libprotobuf)
 
 baton_proto(baton_services

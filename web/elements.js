@@ -20,12 +20,15 @@ export const link = (kind, name, text = name) => html("a", { href: `#${kind}=${n
 
 const TONES = {
   RUNNING: "work",
+  EMPTYING: "work",
   COMPLETED: "good",
   FINISHED: "good",
   SAFE: "good",
   FAILED: "bad",
   OUTCOME_LOST: "bad",
   INCOMPLETE: "bad",
+  HALTED: "bad",
+  BLOCKED: "bad",
   IN_DOUBT: "bad",
   NOT_SAFE: "bad",
 };

@@ -1,4 +1,5 @@
 // Shows the view that the address names, and refreshes it while the tab is visible.
+import { rolloutView } from "./rollouts.js";
 import { drainView, fleetView, migrationView } from "./views.js";
 
 const REFRESH_MS = 1000;
@@ -30,6 +31,7 @@ async function get(what, query = {}) {
 function view() {
   if (place().has("migration")) return migrationView(get, place().get("migration"));
   if (place().has("drain")) return drainView(get, place().get("drain"));
+  if (place().has("rollout")) return rolloutView(get, place().get("rollout"));
   return fleetView(get);
 }
 

@@ -3,6 +3,7 @@ import { pausesChart, workLeftChart } from "./charts.js";
 import { badge, figures, html, link, note, progress, section, table } from "./elements.js";
 import { bytes, count, duration, words } from "./format.js";
 import { lanesChart } from "./lanes.js";
+import { rolloutsSection } from "./rollouts.js";
 
 const alarming = (number) => (number > 0 ? "bad" : "");
 const hasFailure = ({ failure }) => failure && failure.reason !== "REASON_NONE";
@@ -108,7 +109,8 @@ function activity(get, drain = "") {
 
 export async function fleetView(get) {
   const lists = ["RUNNING", "PAUSED", "FINISHED", "INCOMPLETE", "CANCELLED"].map((state) => get("drains", { state }));
-  const [summary, sections, ...pages] = await Promise.all([get("summary"), activity(get), ...lists]);
+  const asked = [get("summary"), rolloutsSection(get), activity(get), ...lists];
+  const [summary, rollouts, sections, ...pages] = await Promise.all(asked);
   const [running, paused, ...over] = pages.map((page) => page.drains);
   const counts = figures([
     ["Hosts", count(summary.hosts)],
@@ -127,7 +129,8 @@ export async function fleetView(get) {
   const down = summary.vms_down > 0 && (await downSection(get, summary.vms_down));
   const unrecorded = summary.unrecorded_vms > 0 && (await unrecordedSection(get));
   const more = pages.slice(0, 2).some((page) => page.next_page_token);
-  return [down, section("", counts), unrecorded, drainsSection([...running, ...paused, ...recent], more), ...sections];
+  const drains = drainsSection([...running, ...paused, ...recent], more);
+  return [down, section("", counts), unrecorded, rollouts, drains, ...sections];
 }
 
 function leftBehind({ state, vms_total: total, vms_moved: moved, vms_moving: moving }) {

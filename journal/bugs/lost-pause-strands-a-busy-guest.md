@@ -1,4 +1,4 @@
-# Open: beside a tenant's queue, one lost pause can strand a busy guest
+# Beside a tenant's queue, one lost pause could strand a busy guest
 
 **How it shows.** In the simulator's seed 915012647, at b231a76, an easy VM that migrates alone is unfinished after 6 s with no fault. Its budget is 150 ms,
 its link carries 6 MB/s, and a tenant keeps a queue of up to 50 ms on the way back. It takes reservations and leaves them unused.
@@ -7,7 +7,10 @@ its link carries 6 MB/s, and a tenant keeps a queue of up to 50 ms on the way ba
 prediction of 98 to 108, and only 120 may be used. While throttled it gets two turns to pause, and gives both back. Then it has lost all the time that it may. Its reservations are of no use,
 since the tenant's queue is not theirs to empty.
 
-**No fix was tried.** To drop the caution would bring back pauses that are undone again and again. In the test, 10 moves of 60 fail, most as `stalled`.
+**Not tried.** To drop the caution would bring back pauses that are undone again and again. In the test, 10 moves of 60 failed, most as `stalled`.
 The VM runs on, and nothing is lost.
 
-**Test.** `Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause`, which is expected to fail.
+**Fix.** All 60 move with [the transport that leaves congestion to the kernel](../leaving-congestion-to-the-kernel.md); we did not trace which part does it. The caution
+is still there, so a tighter budget can still strand a guest.
+
+**Test.** `Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause`.

@@ -10,7 +10,7 @@ Every node was a process of its own. Each seed was new and ran once, on 32 cores
 The odd seeds of `check-promises` ran with `--faults 4`. The audit's seeds went round its shapes, in this order: the ordinary one,
 `--restores`, `--contested`, `--capped`, `--lopsided`, `--tenants` and `--peak 200`. `--peak 2000` was not run, nor `--tenants` together
 with another shape. These runs do not try the known issues, nor the promises that have no rule under load in
-[promises.md](../../docs/promises.md).
+[the checks' page](../../tools/promise_check/README.md).
 
 ## The run that failed
 

@@ -33,12 +33,9 @@ unreachable host would have missed a host that is found unreachable just after i
 
 ## What remains
 
-All but the last are from reading.
+All but the last are from reading. Two more, a command that breaks agents and a race with a halt, [have been fixed](../rollouts.md#when-a-host-is-back).
 
-- Hosts that are begun before a broken one is found unreachable still go to workers. So a quick command that breaks agents and exits
-  with 0 can take down more than a window. A fix needs the agent to be heard after the report.
 - Nobody can end a lease without its token. One that was lost holds its host for its full time: an hour by default for `rollout next`.
 - `--exec` waits in silence, and with no limit, if the window is full of unreachable hosts. `rollout show` says why.
 - A failed host keeps its rollout's cordon even once a later rollout calls it done. An incomplete rollout stays so after its repairs.
-- A halt follows from the mirror, so a take or a beginning that races with the failure can pass it.
 - Not tried: partitions, faults or a restore of the store, devices, and guests' writes. The reserve was not watched throughout.

@@ -3,11 +3,9 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/lifetime.h"
 #include "host/ports.h"
-#include "simulation/hollow/switchboard.h"
 #include "simulation/hollow/timeline.h"
 
 namespace baton::hollow {
@@ -15,42 +13,28 @@ namespace baton::hollow {
 class ControllerLine final : public host::Controllers, private host::Controllers::Listener {
  public:
   // `cut_off` is how many faults hold the host's network.
-  ControllerLine(std::unique_ptr<host::Controllers> stream, Switchboard& switchboard, Timeline::Lane& lane,
-                 const int& cut_off)
-      : stream_(std::move(stream)), switchboard_(switchboard), lane_(lane), cut_off_(cut_off) {}
+  ControllerLine(std::unique_ptr<host::Controllers> stream, Timeline::Lane& lane, const int& cut_off)
+      : stream_(std::move(stream)), lane_(lane), cut_off_(cut_off) {}
 
   void connect(const std::string& address, host::Controllers::Listener& listener) override {
     disconnect();
-    address_ = address;
     listener_ = &listener;
     lifetime_.emplace();
     severed_ = false;
-    if (carries()) turn_.emplace(switchboard_, address, [this] { dial(); });
+    if (carries()) stream_->connect(address, *this);
   }
 
   // During a cut the real stream is left open, so that the controller meets silence and not a goodbye.
   void disconnect() override {
     lifetime_.reset();
-    turn_.reset();
-    early_.clear();
-    dialled_ = false;
     if (cut_off_ == 0) stream_->disconnect();
   }
 
   void send(cluster::HostMessage message) override {
-    if (carries()) dialled_ ? stream_->send(std::move(message)) : early_.push_back(std::move(message));
+    if (carries()) stream_->send(std::move(message));
   }
-
-  // Of the controller that was called last.
-  const std::string& address() const { return address_; }
 
  private:
-  void dial() {
-    dialled_ = true;
-    stream_->connect(address_, *this);
-    for (auto& message : std::exchange(early_, {})) send(std::move(message));
-  }
-
   // A stream never skips a message, so one that has lost any carries no more.
   bool carries() {
     if (cut_off_ > 0) severed_ = true;
@@ -58,28 +42,20 @@ class ControllerLine final : public host::Controllers, private host::Controllers
   }
 
   void on_controller_message(const cluster::ControllerMessage& message) override {
-    turn_.reset();
     if (carries()) lane_.soon(lifetime_->guard([this, message] { listener_->on_controller_message(message); }));
   }
 
   void on_controller_lost(const std::string& why) override {
-    turn_.reset();
     if (carries()) lane_.soon(lifetime_->guard([this, why] { listener_->on_controller_lost(why); }));
   }
 
   const std::unique_ptr<host::Controllers> stream_;
-  Switchboard& switchboard_;
   Timeline::Lane& lane_;
   const int& cut_off_;
   host::Controllers::Listener* listener_ = nullptr;
-  std::string address_;
   bool severed_ = false;
   // Of the present stream.
   std::optional<Lifetime> lifetime_;
-  bool dialled_ = false;
-  // Until then the agent sends only its Hello.
-  std::vector<cluster::HostMessage> early_;
-  std::optional<Switchboard::Turn> turn_;
 };
 
 }  // namespace baton::hollow

@@ -20,7 +20,7 @@ transport::Tuning coarse_tuning(Rate link) {
   const Bytes grain = std::max(rate.in(20ms), 8_KiB);
   return {.slack = 25ms,
           .smallest_chunk = grain,
-          .worthwhile_chunk = grain * 2,
+          .worthwhile_chunk = grain,
           .largest_chunk = grain,
           .largest_device_window = kLargestDeviceWindow,
           .channels = 1,
@@ -61,9 +61,8 @@ class HollowHost::Run final : private host::Clock {
   explicit Run(HollowHost& host)
       : lane_(host.lane_),
         links_({host.spec_, host.wiring_, lane_, host.commons_.trunks, host.hypervisor_, host.commons_.random()}),
-        line_(std::make_unique<host::GrpcControllers>(host.commons_.io, host.commons_.poller,
-                                                      [&host] { return host.credentials_; }),
-              host.commons_.switchboard, lane_, host.wiring_.cut_off),
+        line_(new_line(host)),
+        second_line_(new_line(host)),
         provoker_(host.hypervisor_, links_),
         agent_({.spec = host.spec_,
                 .controllers = host.commons_.controllers,
@@ -71,14 +70,21 @@ class HollowHost::Run final : private host::Clock {
                 .instance = host.commons_.random(),
                 .tuning = coarse_tuning(host.link_rate_),
                 .checkpoint_rate = {}},
-               host::Ports{*this, line_, provoker_, provoker_, host.witness_, *host.machine_, host.storage_}) {
+               host::Ports{*this, line_, provoker_, provoker_, host.witness_, *host.machine_, host.storage_,
+                           &second_line_}) {
     agent_.start();
   }
 
   Links& links() { return links_; }
-  const ControllerLine& line() const { return line_; }
+  const host::Agent& agent() const { return agent_; }
 
  private:
+  static ControllerLine new_line(HollowHost& host) {
+    const auto credentials = [&host] { return host.credentials_; };
+    return {std::make_unique<host::GrpcControllers>(host.commons_.io, host.commons_.poller, credentials), host.lane_,
+            host.wiring_.cut_off};
+  }
+
   Time now() const override { return lane_.now(); }
 
   // A task cannot be taken off the timeline. So a later time leaves the task that is there, which then adds another.
@@ -105,6 +111,7 @@ class HollowHost::Run final : private host::Clock {
   Lifetime lifetime_;
   Links links_;
   ControllerLine line_;
+  ControllerLine second_line_;
   host::AckProvoker provoker_;
   host::Agent agent_;
 };
@@ -123,7 +130,7 @@ HollowHost::HollowHost(Commons& commons, const Share::Host& plan, Cable& uplink,
                 // After the commands with which it stopped its VMs.
                 .on_superseded = [this] { lane_.soon([this] { kill_agent(); }); },
                 .on_outdated = [this] { lane_.soon([this] { restart_agent(); }); },
-                .controller_address = [this] { return run_->line().address(); }}),
+                .controller_address = [this] { return run_->agent().controller_address(); }}),
       hypervisor_(lane_, witness_, prompt_vms()),
       machine_(std::make_unique<Machine>(spec_.name(), commons.random())) {
   spec_.set_version(version());
@@ -134,6 +141,10 @@ HollowHost::HollowHost(Commons& commons, const Share::Host& plan, Cable& uplink,
 }
 
 HollowHost::~HollowHost() = default;
+
+bool HollowHost::attached() const {
+  return run_ && run_->agent().stats().attached;
+}
 
 void HollowHost::start() {
   if (!run_) run_ = std::make_unique<Run>(*this);

@@ -7,7 +7,6 @@
 #include "host/daemon/grpc_controllers.h"
 #include "simulation/hollow/links.h"
 #include "simulation/hollow/private_storage.h"
-#include "simulation/hollow/switchboard.h"
 #include "simulation/hollow/witness.h"
 
 namespace baton::hollow {
@@ -17,7 +16,6 @@ struct Commons {
   boost::asio::io_context& io;
   Timeline& timeline;
   Trunks& trunks;
-  Switchboard& switchboard;
   host::GrpcPoller& poller;
   const History& history;
   std::vector<std::string> controllers;
@@ -33,6 +31,7 @@ class HollowHost {
   ~HollowHost();
 
   void start();
+  bool attached() const;
   void obey(const Order& order);
   void on_parcel(Parcel parcel);
   void on_trunk_broken(const std::string& address, const std::string& why);

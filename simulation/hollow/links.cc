@@ -119,7 +119,7 @@ Parcel::Open Links::greeting() const {
   Parcel::Open open;
   open.set_address(setup_.trunks.address());
   open.set_rack(setup_.spec.rack());
-  open.set_newest_version(setup_.spec.protocol());
+  open.set_newest_version(transport::newest_version(setup_.spec.protocol()));
   return open;
 }
 

@@ -69,7 +69,6 @@ class Process {
         commons_{.io = io_,
                  .timeline = timeline_,
                  .trunks = trunks_,
-                 .switchboard = switchboard_,
                  .poller = poller_,
                  .history = history_,
                  .controllers = settings.controllers,
@@ -81,15 +80,15 @@ class Process {
 
   // Until the process is killed: like its VMs, it has nothing to save.
   void run() {
-    constexpr Duration kBetweenStarts = 4ms;
-    Time start = lane_.now();
-    for (auto& [name, host] : hosts_) lane_.at(start += kBetweenStarts, [&host = host] { host.start(); });
+    start_hosts(hosts_.begin());
     watch_lag();
     log::info("serving", {{"hosts", hosts_.size()}, {"address", trunks_.address()}});
     io_.run();
   }
 
  private:
+  using Hosts = std::unordered_map<std::string, HollowHost>;
+
   void add_hosts(const Share& share, const std::filesystem::path& certificates) {
     std::optional<security::Authority> authority;
     if (!certificates.empty()) {
@@ -104,6 +103,24 @@ class Process {
       Cable& uplink = uplinks_.try_emplace(plan.spec().rack(), Rate{}).first->second;
       hosts_.try_emplace(name, commons_, plan, uplink, std::move(credentials));
     }
+  }
+
+  // A fleet is installed over weeks. Started all at once, its first handshakes would swamp the one machine that runs
+  // it.
+  void start_hosts(Hosts::iterator next) {
+    constexpr Duration kBetweenStarts = 4ms;
+    constexpr size_t kMostStarting = 16;
+    constexpr Duration kLongestStart = 10s;
+    if (next == hosts_.end()) return;
+    std::erase_if(starting_, [&](const auto& each) {
+      return each.first->attached() || lane_.now() > each.second + kLongestStart;
+    });
+    if (starting_.size() < kMostStarting) {
+      HollowHost& host = next++->second;
+      host.start();
+      starting_.emplace_back(&host, lane_.now());
+    }
+    lane_.at(lane_.now() + kBetweenStarts, [this, next] { start_hosts(next); });
   }
 
   void on_parcel(Parcel parcel) {
@@ -136,10 +153,11 @@ class Process {
   host::GrpcPoller poller_;
   const History history_;
   Trunks trunks_;
-  Switchboard switchboard_;
   Commons commons_;
   std::map<std::string, Cable> uplinks_;
-  std::unordered_map<std::string, HollowHost> hosts_;
+  Hosts hosts_;
+  // Those that have yet to attach for the first time, and when they started.
+  std::vector<std::pair<const HollowHost*, Time>> starting_;
 };
 
 }  // namespace

@@ -16,7 +16,7 @@ Device::Device(const Machine& machine, uint32_t number, const v1::DeviceGroup& g
       number_(number),
       group_(group),
       window_(window),
-      guest_time_(machine.guest_time()),
+      work_done_(machine.work_done()),
       dirty_(static_cast<double>(group.state_bytes())),
       final_left_(group.final_bytes()) {
   declare(Bytes{machine.device(number, group).initial_bytes()});
@@ -128,7 +128,7 @@ Bytes Device::write(Bytes wanted, Bytes& room) {
 
 // The guest's writes fall evenly over the bulk state, so what is clean or free dwindles exponentially.
 void Device::catch_up_with_guest() {
-  const Duration elapsed = machine_.guest_time() - std::exchange(guest_time_, machine_.guest_time());
+  const Duration elapsed = machine_.work_done() - std::exchange(work_done_, machine_.work_done());
   const double size = static_cast<double>(group_.state_bytes());
   const double written = group_.behaviour().dirty_bytes_per_s() * to_seconds(elapsed);
   if (size == 0 || written == 0) return;

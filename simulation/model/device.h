@@ -52,8 +52,8 @@ class Device {
   std::deque<Pending> pending_;
   // Those that may still be in the window.
   std::deque<Batch> written_;
-  // Bulk state as of `guest_time_`: how much is dirty, and how much has been freed and not yet refilled.
-  Duration guest_time_;
+  // Bulk state as of `work_done_`: how much is dirty, and how much has been freed and not yet refilled.
+  Duration work_done_;
   double dirty_;
   double freed_ = 0;
   Bytes final_left_;

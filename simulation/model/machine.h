@@ -7,6 +7,7 @@
 #include "baton/model.pb.h"
 #include "baton/v1/spec.pb.h"
 #include "simulation/model/environment.h"
+#include "simulation/model/rhythm.h"
 
 namespace baton::model {
 
@@ -20,6 +21,8 @@ class Machine {
 
   // The guest's clock. It runs at the share of real time that the guest gets: 0 while it is stopped.
   Duration guest_time() const;
+  // How much writing the guest has done, as the time that it would take at its average rate.
+  Duration work_done() const { return rhythm_.work_by(guest_time()); }
   // When it will show `guest_time`, at the present speed.
   Time when(Duration guest_time) const;
   void set_speed(double speed);
@@ -53,6 +56,7 @@ class Machine {
 
   const Scheduler& clock_;
   v1::VmSpec spec_;
+  Rhythm rhythm_{spec_.behaviour()};
   Contents contents_;
   uint64_t durable_ = 0;
   uint64_t damage_ = 0;

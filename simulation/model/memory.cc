@@ -105,7 +105,7 @@ uint64_t Memory::seal() {
 
 uint64_t Memory::all_writes() const {
   const Rate dirtying{machine_.spec().behaviour().dirty_bytes_per_s()};
-  return dirtying.in(machine_.guest_time()).count() / kPage.count() + client_writes_;
+  return dirtying.in(machine_.work_done()).count() / kPage.count() + client_writes_;
 }
 
 uint64_t Memory::dirty_pages() const {

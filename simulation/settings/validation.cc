@@ -10,6 +10,7 @@ namespace {
 using control::Checks;
 
 constexpr int kMostSchedules = 64;
+constexpr double kLongestPeriodMs = 1e9;
 
 void check(Checks& checks, const v1::Regrowth& regrowth) {
   checks.size("regrow.bytes", regrowth.bytes());
@@ -50,6 +51,10 @@ absl::Status validate_behaviours(const v1::VmSpec& spec) {
   checks.within("hot_fraction", behaviour.hot_fraction(), 0, 1);
   checks.amount("dirty_bytes_per_s", behaviour.dirty_bytes_per_s());
   checks.amount("page_skew", behaviour.page_skew());
+  checks.within("period_ms", behaviour.period_ms(), 0, kLongestPeriodMs);
+  checks.within("busy_share", behaviour.busy_share(), 0, 1);
+  checks.that(behaviour.period_ms() == 0 || behaviour.busy_share() > 0,
+              "a guest with a period needs a busy_share above 0");
   return checks.status();
 }
 

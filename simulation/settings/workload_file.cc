@@ -134,12 +134,15 @@ VmGroup read_group(Keys& keys, uint64_t seed) {
                 .vary = variety(keys.number("size_spread", 1, 1))};
   if (group.name.empty()) keys.refuse("group", "is missing");
   if (group.count > kMostVmsInGroup) keys.refuse("count", fmt::format("must be at most {}", kMostVmsInGroup));
+  if (keys.value("spread", false, "true or false")) group.policy.set_group(group.name);
   group.spec.set_memory_bytes(keys.bytes("memory_mib", 64, kMiB));
   v1::GuestBehaviour& behaviour = *group.spec.mutable_behaviour();
   behaviour.set_zero_fraction(keys.number("zero_fraction", 0));
   behaviour.set_dirty_bytes_per_s(keys.number("dirty_mib_s", 0) * kMiB);
   behaviour.set_hot_fraction(keys.number("hot_fraction", 0.1));
   behaviour.set_page_skew(keys.number("page_skew", 0));
+  behaviour.set_period_ms(keys.number("period_s", 0) * 1000);
+  if (const double share = keys.number("busy_share", 1); behaviour.period_ms() > 0) behaviour.set_busy_share(share);
   behaviour.set_packed(keys.value("packed", false, "true or false"));
   keys.each_table("devices", [&](Keys& table) { read_devices(table, *group.spec.add_devices()); });
   // These are for the workload runner's clients and checker.

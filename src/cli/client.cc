@@ -4,7 +4,9 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include <future>
 #include <optional>
+#include <random>
 #include <thread>
 
 #include "cli/error.h"
@@ -15,6 +17,8 @@ namespace baton::cli {
 namespace {
 
 constexpr Duration kFirstTry = 2s;
+// Several times what a read takes with its handshake, which a hedge must pay again.
+constexpr Duration kHedgeAfter = 100ms;
 constexpr Duration kBetweenRounds = 200ms;
 // One slow answer would otherwise have a command look back to before the last command of its script.
 constexpr int kClockReadings = 3;
@@ -93,19 +97,50 @@ Client::Client(const Access& access, Duration patience)
   dial(0);
 }
 
-// Always a new channel. On one that has failed, calls end at once, and so never drive its next handshake.
 void Client::dial(size_t controller) {
   current_ = controller;
+  stub_ = stub_for(controller);
+}
+
+// Always a new channel. On one that has failed, calls end at once, and so never drive its next handshake.
+std::unique_ptr<Client::Stub> Client::stub_for(size_t controller) const {
   // A watch has no deadline, so only a ping tells a frozen controller from one that has no news.
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kPingEveryMs);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kPingTimeoutMs);
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
-  stub_ = v1::Baton::NewStub(
-      security::connect(controllers_.at(current_), security::kControllerName, credentials_, arguments));
+  return v1::Baton::NewStub(
+      security::connect(controllers_.at(controller), security::kControllerName, credentials_, arguments));
 }
 
-void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& attempt) {
+Client::Attempt Client::hedged(Attempt first, Attempt second, std::function<void()> take_second) {
+  if (controllers_.size() < 2) return first;
+  return [=, this](Stub& stub, grpc::ClientContext& context) {
+    // At random, so that the callers of a frozen controller do not all go to the same.
+    const size_t other = (current_ + 1 + std::random_device{}() % (controllers_.size() - 1)) % controllers_.size();
+    grpc::ClientContext others_context;
+    others_context.set_deadline(context.raw_deadline());
+    std::promise<void> ended;
+    auto hedge = std::async(std::launch::async, [&, end = ended.get_future()]() -> std::unique_ptr<Stub> {
+      if (end.wait_for(kHedgeAfter) == std::future_status::ready) return nullptr;
+      std::unique_ptr<Stub> others_stub = stub_for(other);
+      if (!second(*others_stub, others_context).ok()) return nullptr;
+      context.TryCancel();
+      return others_stub;
+    });
+    grpc::Status status = first(stub, context);
+    ended.set_value();
+    others_context.TryCancel();
+    std::unique_ptr<Stub> answered = hedge.get();
+    if (status.ok() || !answered) return status;
+    take_second();
+    current_ = other;
+    stub_ = std::move(answered);
+    return grpc::Status::OK;
+  };
+}
+
+void Client::retry(const Attempt& attempt) {
   const Time give_up = std::chrono::steady_clock::now() + patience_;
   const auto left = [&] { return give_up - std::chrono::steady_clock::now(); };
   // Short at first, so that a frozen controller costs little; then longer, so that a slow call can finish.

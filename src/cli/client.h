@@ -34,8 +34,15 @@ class Client {
   // The request may arrive more than once, so one that changes something needs an idempotency key.
   template <typename Request, typename Response>
   Response call(Method<Request, Response> method, const Request& request) {
+    constexpr bool kReads = std::is_same_v<Request, v1::GetRequest> || std::is_same_v<Request, v1::Page> || requires {
+      request.page();
+    };
     Response response;
-    retry([&](Stub& stub, grpc::ClientContext& context) { return (stub.*method)(&context, request, &response); });
+    Response second;
+    const auto into = [&](Response& answer) -> Attempt {
+      return [&](Stub& stub, grpc::ClientContext& context) { return (stub.*method)(&context, request, &answer); };
+    };
+    retry(kReads ? hedged(into(response), into(second), [&] { response.Swap(&second); }) : into(response));
     return response;
   }
 
@@ -74,11 +81,17 @@ class Client {
   void watch(const v1::MigrationFilter& filter, const std::function<void(const v1::Migration&)>& on_change);
 
  private:
+  using Attempt = std::function<grpc::Status(Stub&, grpc::ClientContext&)>;
+
+  std::unique_ptr<Stub> stub_for(size_t controller) const;
   void dial(size_t controller);
+  // If `first` is slow, `second` goes to another controller meanwhile. If that one answers sooner, `take_second` is
+  // called, and it becomes the controller in use.
+  Attempt hedged(Attempt first, Attempt second, std::function<void()> take_second);
   v1::Instant earliest_time_given();
   void look_back(const std::string& name,
                  const std::function<grpc::Status(Stub&, grpc::ClientContext&, const v1::GetRequest&)>& look);
-  void retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& attempt);
+  void retry(const Attempt& attempt);
 
   std::vector<std::string> controllers_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;

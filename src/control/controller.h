@@ -24,6 +24,7 @@ struct Stats {
   // Those of them that its gossip does not reach.
   size_t unreached_controllers = 0;
   size_t sessions = 0;
+  size_t standby_streams = 0;
   // How far its wall clock is ahead of the planner's.
   Duration wall_skew{};
 
@@ -51,6 +52,8 @@ struct Stats {
   Duration longest_drain_standstill{};
   // Those that ended INCOMPLETE, and whose cordon is still on a host that has VMs.
   size_t incomplete_drains = 0;
+  // The one that is unfinished, if any.
+  std::optional<v1::Rollout> rollout;
   // Over all open attempts, as their sources last reported.
   Bytes work_left;
 };
@@ -64,13 +67,16 @@ class Controller {
   void start();
   void on_wake();
 
-  // A session begins with its first message, a Hello. The caller has checked that the host is who it says.
+  // A session begins with a Hello, which is its first message unless it has stood by. The caller has checked that the
+  // host is who it says.
   void on_host_message(SessionId session, const cluster::HostMessage& message);
   void on_host_lost(SessionId session);
   void on_gossip(const cluster::Gossip& gossip);
 
   Api& api() { return api_; }
   bool ready() const;
+  // It is not ready, and is taking in the records of a fleet so large that they take seconds.
+  bool is_reading_large_fleet() const;
   // The store has confirmed its mirror within the last few seconds.
   bool in_touch() const;
   // Takes time in proportion to the unfinished migrations and the cordoned hosts.

@@ -1,7 +1,8 @@
 add_subdirectory(daemon)
+add_subdirectory(kernel)
 
 baton_library(baton_agent
   SOURCES ack_provoker.cc
           agent.cc agent_actions.cc agent_chores.cc agent_identity.cc links.cc restart_check.cc session.cc
-          vm_health.cc
+          streams.cc switchovers.cc vm_health.cc
   USES baton_migration baton_scheduler)

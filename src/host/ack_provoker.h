@@ -35,10 +35,11 @@ class AckProvoker final : public hypervisor::Hypervisor,
   void send_chunk(LinkId link, transport::Channel channel, peer::Frame frame) override {
     peers_.send_chunk(link, channel, std::move(frame));
   }
-  void mark_paused(LinkId link, bool paused) override { peers_.mark_paused(link, paused); }
-  std::optional<transport::TcpInfo> tcp_info(LinkId link, transport::Channel channel) override {
-    return peers_.tcp_info(link, channel);
+  void set_options(LinkId link, const transport::ChannelOptions& options) override {
+    peers_.set_options(link, options);
   }
+  Bytes retransmitted(LinkId link) override { return peers_.retransmitted(link); }
+  Bytes sent_by_interface() override { return peers_.sent_by_interface(); }
   void admit(LinkId link, const VmName& vm, AttemptNumber attempt) override { peers_.admit(link, vm, attempt); }
   void revoke(const VmName& vm) override { peers_.revoke(vm); }
 

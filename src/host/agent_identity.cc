@@ -93,7 +93,7 @@ void Agent::sync_position() {
 
 void Agent::start_again() {
   superseded_ = true;
-  ports_.controllers.disconnect();
+  session_.hang_up();
   ports_.observer.on_note({}, "run_unknown",
                           "the store has no record of this run; the agent starts again, and its VMs keep running");
   ports_.observer.on_outdated();

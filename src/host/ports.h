@@ -23,6 +23,8 @@ class Clock {
   virtual void wake_at(Time time) = 0;
   // While this is set a VM is paused, and the agent should get a processor before any ordinary work does.
   virtual void hurry(bool /*on*/) {}
+  // How long the agent has ever waited behind ordinary work. 0 if `hurry` would not spare it that.
+  virtual Duration time_behind_ordinary_work() { return {}; }
 };
 
 // One stream to one controller at a time. The agent chooses which, and when to try again.
@@ -109,6 +111,8 @@ struct Ports {
   Observer& observer;
   Machine& machine;
   storage::Storage& storage;
+  // For a standby stream: see streams.h.
+  Controllers* more_controllers = nullptr;
 };
 
 }  // namespace baton::host

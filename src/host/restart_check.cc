@@ -170,7 +170,6 @@ std::string RestartCheck::take_locks(bool same_scope) {
 
 void RestartCheck::add_evidence(cluster::Hello& hello) const {
   *hello.mutable_machine() = here_;
-  hello.mutable_machine()->set_echoes_clock(true);
   *hello.mutable_answer() = answer_;
 }
 

@@ -13,14 +13,15 @@ constexpr Duration kShortestAnswerDelay = 20ms;
 // A host that has rebooted is refused until its controller gives up the old connection, and its VMs are down meanwhile.
 // Controllers forget a refused agent that has been silent for many times this long.
 constexpr Duration kLongestAnswerDelay = 500ms;
+// By what they cost a controller.
+constexpr int kHellosInAHandshake = 4;
 
 }  // namespace
 
 Session::Session(const Options& options, Controllers& controllers, Controllers::Listener& listener, Machine& machine,
-                 std::function<void(cluster::Hello&)> complete_hello)
+                 std::function<void(cluster::Hello&)> complete_hello, Controllers* more_controllers)
     : options_(options),
-      controllers_(controllers),
-      listener_(listener),
+      streams_(options.spec.name(), controllers, more_controllers, listener, ~options.instance),
       complete_hello_(std::move(complete_hello)),
       jitter_(options.instance),
       restart_check_(machine, static_cast<uint32_t>(options.instance)),
@@ -53,6 +54,7 @@ void Session::on_message(Time now, const cluster::ControllerMessage& message) {
     spread_ = from_ms(heartbeat.spread_ms());
     idle_ = from_ms(heartbeat.idle_ms());
     preferred_ = heartbeat.fallback();
+    streams_.on_heartbeat(now, heartbeat);
   }
   if (message.welcome().has_time() || message.heartbeat().has_time()) {
     time_heard_ = message.has_welcome() ? message.welcome().time() : message.heartbeat().time();
@@ -84,9 +86,12 @@ void Session::keep_pace(uint32_t heartbeat_ms, uint32_t silence_ms) {
 }
 
 void Session::on_lost(Time now, Duration spread_already) {
-  controllers_.disconnect();
+  streams_.disconnect();
   // A lost controller's hosts would all call at once. Calls that then time out do so as far apart as they began.
-  const Duration crowd = attached() ? spread_ - spread_already : Duration::zero();
+  const bool has_standby = attached() && !streams_.standby_address().empty();
+  if (has_standby) preferred_ = streams_.standby_address();
+  const Duration spread = has_standby ? spread_ / kHellosInAHandshake : spread_;
+  const Duration crowd = attached() ? spread - spread_already : Duration::zero();
   state_ = State::kWaiting;
   const Duration longest = std::max(crowd, heartbeat_every_ / 16 * (1 << std::min(failures_++, 4U)));
   due_ = now + jitter_.below(longest);
@@ -102,7 +107,7 @@ Time Session::advance(Time now) {
     // A controller that lost power and came back has forgotten the call, and says so only when it is sent something.
     cluster::HostMessage nudge;
     nudge.mutable_heartbeat();
-    controllers_.send(std::move(nudge));
+    streams_.send(std::move(nudge));
     due_ = now + silence_;
   }
   if (now >= due_ && state_ != State::kWaiting) {
@@ -117,7 +122,7 @@ Time Session::advance(Time now) {
 void Session::call(Time now) {
   const std::string address = preferred_.empty() ? in_turn_.front() : std::exchange(preferred_, {});
   std::ranges::stable_partition(in_turn_, [&](const std::string& other) { return other != address; });
-  controllers_.connect(address, listener_);
+  streams_.connect(address);
   send_hello(now);
 }
 
@@ -136,11 +141,11 @@ void Session::send_hello(Time now) {
 
   // If every controller has been too slow, the cause may be the path, or the crowd that is calling.
   silences_left_ = 1 << std::min<size_t>(timeouts_ / in_turn_.size(), 3);
-  controllers_.send(std::move(message));
+  streams_.send(std::move(message));
 }
 
 void Session::send(cluster::HostMessage message) {
-  if (attached()) controllers_.send(std::move(message));
+  if (attached()) streams_.send(std::move(message));
 }
 
 void Session::send_heartbeat(Time now, cluster::HostMessage message) {

@@ -7,13 +7,14 @@
 #include "host/options.h"
 #include "host/ports.h"
 #include "host/restart_check.h"
+#include "host/streams.h"
 
 namespace baton::host {
 
 class Session {
  public:
   Session(const Options& options, Controllers& controllers, Controllers::Listener& listener, Machine& machine,
-          std::function<void(cluster::Hello&)> complete_hello = {});
+          std::function<void(cluster::Hello&)> complete_hello = {}, Controllers* more_controllers = nullptr);
 
   // Sees every message first.
   void on_message(Time now, const cluster::ControllerMessage& message);
@@ -22,12 +23,17 @@ class Session {
   // Connects, or hangs up on a silent controller. Call again at the time that it returns.
   Time advance(Time now);
 
+  // For good.
+  void hang_up() { streams_.disconnect_both(); }
+
   // Dropped unless attached: whatever matters is sent again.
   void send(cluster::HostMessage message);
   // Also dropped if it says nothing new, and the controller can do without.
   void send_heartbeat(Time now, cluster::HostMessage message);
 
   bool attached() const { return state_ == State::kAttached; }
+  // Of the controller that it called last.
+  const std::string& address() const { return streams_.address(); }
   RunNumber run() const { return run_; }
   const RestartCheck& restart_check() const { return restart_check_; }
   // Why this agent may not take over from the host's last run; empty if nothing is known to stop it.
@@ -46,8 +52,7 @@ class Session {
   void send_hello(Time now);
 
   const Options& options_;
-  Controllers& controllers_;
-  Controllers::Listener& listener_;
+  Streams streams_;
   const std::function<void(cluster::Hello&)> complete_hello_;
   Jitter jitter_;
   RestartCheck restart_check_;

@@ -2,6 +2,7 @@
 baton_library(baton_vm_link
   SOURCES disk/disk.cc
           ipc/agent_link.cc ipc/channel.cc ipc/memory_file.cc ipc/run_folder.cc ipc/shared_layout.cc ipc/spawn.cc
+          ipc/vm_arguments.cc
   USES baton_base baton_vm_messages Threads::Threads)
 
 # It has no I/O, so the simulator links it too.

@@ -5,23 +5,30 @@
 #include <set>
 #include <string>
 
-#include "baton/v1/api.pb.h"
+#include "baton/v1/spec.pb.h"
 
 namespace baton::hypervisor {
 
 inline constexpr const char* kSimulatedBackend = "simulated";
+inline constexpr const char* kQemuBackend = "qemu";
 
 inline std::string backend_of(const v1::VmSpec& spec) {
   return spec.backend().empty() ? kSimulatedBackend : spec.backend();
 }
 
-inline std::set<std::string> backends_of(const v1::HostSpec& host) {
+// `host` is a v1::HostSpec. VM processes include this file, and are built without the API's messages.
+std::set<std::string> backends_of(const auto& host) {
   if (host.backends().empty()) return {kSimulatedBackend};
   return {host.backends().begin(), host.backends().end()};
 }
 
-inline bool has_backend(const v1::HostSpec& host, const std::string& backend) {
+bool has_backend(const auto& host, const std::string& backend) {
   return host.backends().empty() ? backend == kSimulatedBackend : std::ranges::count(host.backends(), backend) > 0;
+}
+
+// It has effects outside itself, on its disks and its network, that nothing can replay or take back.
+inline bool is_real_guest(const v1::VmSpec& spec) {
+  return spec.backend() == kQemuBackend;
 }
 
 // Whether the store keeps the guest's inputs, in place of a disk (proto/baton/journal.proto).

@@ -5,6 +5,12 @@
 
 namespace baton::peer {
 
+// Its payload was thrown away, and only its size still counts.
+inline void make_padding(peer::Chunk& chunk) {
+  chunk.clear_pages();
+  chunk.clear_device();
+}
+
 // It carries no state, and only measures the path.
 inline bool is_padding(const Chunk& chunk) {
   return !chunk.has_device() && chunk.pages().empty();

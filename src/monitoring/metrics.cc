@@ -44,6 +44,8 @@ void Metrics::update(const control::Stats& stats) {
   set("baton_controller_planner", "1 at the controller that opens attempts and runs drains.",
       stats.planner && !stats.out_of_touch);
   set("baton_controller_sessions", "Hosts that are attached to this controller.", stats.sessions);
+  set("baton_controller_standby_streams", "Hosts of other controllers that this one is ready to take over.",
+      stats.standby_streams);
   set("baton_store_healthy", "1 while this controller can write to the store.", stats.store_healthy);
   set("baton_store_wrong", "1 while its store is empty, or another cluster's.", stats.wrong_store);
   // It knows only a part of the fleet, or only its past.
@@ -100,6 +102,37 @@ void Metrics::update(const control::Stats& stats) {
   migrations("queued", stats.queued_migrations);
   migrations("running", stats.running_migrations);
   migrations("cleaning_up", stats.cleaning_migrations);
+  update_rollout(stats.rollout);
+}
+
+void Metrics::update_rollout(const std::optional<v1::Rollout>& unfinished) {
+  const v1::Rollout& rollout = unfinished ? *unfinished : v1::Rollout::default_instance();
+  const auto in_state = [&](const char* name, v1::Rollout::State state) {
+    set_of_fleet("baton_rollouts", "Unfinished rollouts.", unfinished && rollout.state() == state, {{"state", name}});
+  };
+  in_state("running", v1::Rollout::RUNNING);
+  in_state("paused", v1::Rollout::PAUSED);
+  in_state("halted", v1::Rollout::HALTED);
+
+  const auto hosts = [&](const char* state, uint32_t count) {
+    set_of_fleet("baton_rollout_hosts", "The hosts of the unfinished rollout.", count, {{"state", state}});
+  };
+  const v1::Rollout::Counts& counts = rollout.counts();
+  hosts("pending", counts.pending());
+  hosts("emptying", counts.emptying());
+  hosts("ready", counts.ready());
+  hosts("done", counts.done());
+  hosts("failed", counts.failed());
+  hosts("blocked", counts.blocked());
+  set_of_fleet("baton_rollout_hosts_not_back", "Those that are done, but whose agents do not answer.",
+               rollout.hosts_not_back());
+  set_of_fleet("baton_rollout_spare_ratio", "The share of the fleet that is free beside its hosts that are out.",
+               rollout.spare_percent() / 100);
+  set_of_fleet("baton_rollout_remaining_seconds", "The time that it has left; 0 if that is not known.",
+               rollout.seconds_left());
+  const bool should_move = rollout.state() == v1::Rollout::RUNNING && !rollout.awaits_tenants();
+  set_of_fleet("baton_rollout_standstill_seconds", "For how long it has been running with no host reported.",
+               should_move ? rollout.seconds_since_progress() : 0);
 }
 
 void Metrics::set_expiries(const std::map<std::string, std::chrono::system_clock::time_point>& expiries) {

@@ -15,7 +15,7 @@ using http::Request;
 using http::Respond;
 using http::Response;
 
-// No answer grows with the fleet.
+// No answer grows with the fleet, but for a rollout's line for each rack.
 constexpr uint32_t kRows = 50;
 // These come first, and must not push the rest off the screen.
 constexpr uint32_t kRowsOfDownVms = 10;
@@ -155,6 +155,10 @@ void answer(control::Controller& controller, const std::string& path, Query quer
     api.list_drains(drains_request(query), reply_with<v1::ListDrainsResponse>(respond));
   } else if (path == "/api/drain") {
     api.get_drain(get_request(query), reply_with<v1::Drain>(respond));
+  } else if (path == "/api/rollouts") {
+    api.list_rollouts({}, reply_with<v1::ListRolloutsResponse>(respond));
+  } else if (path == "/api/rollout") {
+    api.get_rollout(get_request(query), reply_with<v1::Rollout>(respond));
   } else if (path == "/api/migrations") {
     v1::ListMigrationsRequest request = migrations_request(query["drain"], query["state"]);
     request.mutable_page()->set_token(query["token"]);

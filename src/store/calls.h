@@ -8,6 +8,7 @@
 #include <boost/asio/io_context.hpp>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <thread>
 #include <unordered_set>
 
@@ -47,18 +48,28 @@ class Calls {
   }
 
   // For a stream: the tag for one operation on `queue()`.
-  void* tag(Handle call, std::function<void(bool succeeded)> handler);
+  // If that succeeds, `go_on` first runs on gRPC's thread. It returns true if it has started another with the same tag,
+  // and `handler` then waits for that one.
+  void* tag(Handle call, std::function<void(bool succeeded)> handler, std::function<bool(void* tag)> go_on = {});
+  // For `go_on`: has the io_context do this.
+  void post(std::function<void()> work);
   grpc::CompletionQueue& queue() { return queue_; }
 
  private:
   struct Operation {
     Handle call;
     std::function<void(bool)> handler;
+    std::function<bool(void*)> go_on;
   };
   using Operations = std::unordered_set<Operation*>;
 
-  void pump(boost::asio::io_context& io, const std::weak_ptr<Operations>& pending);
+  void pump();
+  bool goes_on(Operation& operation);
 
+  boost::asio::io_context& io_;
+  // No operation may start once the queue has been shut down.
+  std::mutex closing_mutex_;
+  bool closing_ = false;
   grpc::CompletionQueue queue_;
   // Owns them.
   std::shared_ptr<Operations> pending_ = std::make_shared<Operations>();

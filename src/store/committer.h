@@ -53,6 +53,7 @@ class Committer {
   bool is_over_quota(const Transaction& transaction) const;
   void send(Batch batch);
   void rest_after(const Batch& batch);
+  void rest_until(Time end);
   void on_response(Batch batch, const grpc::Status& status, etcdserverpb::TxnResponse& response);
 
   Calls& calls_;
@@ -63,6 +64,7 @@ class Committer {
   std::list<Pending> queue_;
   std::list<Batch> in_flight_;
   boost::asio::steady_timer rest_;
+  Time rest_began_;
   bool resting_ = false;
   Lifetime lifetime_;
 };

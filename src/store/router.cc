@@ -195,12 +195,14 @@ void Router::on_unavailable(const std::string& error) {
   reroute(error);
 }
 
-etcdserverpb::KV::Stub* Router::idle_kv() {
+etcdserverpb::KV::Stub* Router::idle_kv(size_t turn) {
   const Member& busy = members_.at(route_.value().member);
-  const auto idle = std::ranges::find_if(members_, [&](const Member& member) {
-    return member.leader != 0 && member.leader == busy.leader && member.id != member.leader && &member != &busy;
-  });
-  return idle == members_.end() ? nullptr : idle->connection->kv.get();
+  std::vector<etcdserverpb::KV::Stub*> idle;
+  for (const Member& member : members_) {
+    if (member.leader == 0 || member.leader != busy.leader || member.id == member.leader || &member == &busy) continue;
+    idle.push_back(member.connection->kv.get());
+  }
+  return idle.empty() ? nullptr : idle[turn % idle.size()];
 }
 
 void Router::reroute(const std::string& error) {

@@ -97,7 +97,7 @@ DOCTORED = [
     ("repeats_get_the_same_answer", "an early refusal", {"repeat.status": "NOT_FOUND", "repeat.t_call": 0}),
     ("changes_are_made_once", "twice", {"last migrations.answer.migrations.0.drain": ""}),
     (
-        "changes_are_made_once",
+        "room_is_made_only_while_needed",
         "twice, as if to make room",
         {"last migrations.answer.migrations.0.drain": "", "last migrations.answer.migrations.0.makes_room_for": "idle"},
     ),
@@ -228,3 +228,55 @@ def test_only_an_earlier_loss_of_records_excuses_a_refused_claim(restored_at, is
     restore = {"t": restored_at, "ev": "fault", "kind": "store_restored", "hosts": ["store0"], "id": 2}
     changes = {"x": event(4, "claim_refused", host="b"), "y": restore}
     assert bool(judge(changes)["no_claim_is_refused"]["violations"]) != is_excused
+
+
+def moved_aside(state, **fields):
+    """The host of `other`, which is c, is destroyed at 25 s. At 30 s `vm` is seen to be moved aside for it."""
+    aside = {**migration("m2", state, makes_room_for="other", attempts=0, **fields), "name": "m3"}
+    return {
+        "other": {**run(1.2, "c", "boot", 0, 0), "vm": "other"},
+        "destroy": {"t": 25, "ev": "fault", "kind": "destroy", "hosts": ["c"], "id": 2},
+        "c": call(0.6, "ListHosts", {"hosts": [host("c")]}),
+        "create other": call(
+            1, "CreateVm", {**vm("c", 1), "name": "other"}, name="other", spec=SPEC, idempotency_key="o"
+        ),
+        "aside": {"t": 30, "ev": "watched", "stream": 1, "migration": aside},
+        "asides": call(43.5, "ListMigrations", {"migrations": [aside]}),
+    }
+
+
+def recovery_of_other(t):
+    return {"y": {**run(t, "a", "replay", 0, 0), "vm": "other"}}
+
+
+@pytest.mark.parametrize(
+    "changes, is_needed",
+    [
+        ({}, True),
+        ({"destroy.hosts": ["b"]}, False),
+        ({"destroy.t": 31}, False),
+        ({"destroy.t": 10, **recovery_of_other(15)}, False),
+        ({"destroy.kind": "crash"}, False),
+        ({"destroy.kind": "crash", "drain.request.selector": {"hosts": ["c"]}}, False),
+        ({"destroy.kind": "crash", "drain.request.selector": {"hosts": ["c"]}, "finished.t": 29}, True),
+    ],
+    ids=["its host", "another host", "only later", "it has recovered", "a crash", "a drain long over", "a drain"],
+)
+def test_room_is_made_only_for_a_vm_that_must_leave_its_host_then(changes, is_needed):
+    verdict = judge(moved_aside("COMPLETED") | changes)
+    assert bool(verdict["room_is_made_only_while_needed"]["violations"]) != is_needed
+
+
+@pytest.mark.parametrize(
+    "changes, is_true",
+    [
+        ({}, False),
+        (recovery_of_other(39), False),
+        (recovery_of_other(30.5), True),
+        ({"y": call(29, "DeleteVm", {**vm("c", 1), "name": "other"}, name="other", idempotency_key="d")}, True),
+    ],
+    ids=["it still waits", "it waits for long", "it found room elsewhere", "it was deleted"],
+)
+def test_a_move_that_makes_room_is_cancelled_only_once_the_room_is_not_needed(changes, is_true):
+    aside = moved_aside("FAILED", failure={"reason": "REASON_CANCELLED", "detail": "the room is not needed"})
+    assert bool(judge(aside | changes)["reasons_are_true"]["violations"]) != is_true

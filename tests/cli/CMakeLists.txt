@@ -1,3 +1,3 @@
 baton_test(cli_test
-  SOURCES explain_test.cc views_test.cc workload_file_test.cc
+  SOURCES client_test.cc explain_test.cc views_test.cc workload_file_test.cc
   USES baton_behaviour_flags baton_cli)

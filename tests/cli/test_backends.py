@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from support.api import Api
-from support.cluster import PROGRAMS, SMALL
+from support.cluster import PROGRAMS, SMALL, eventually
 
 RELEASED = os.environ.get("BATON_RELEASED_BIN")
 BUSY = (*SMALL, "--dirty", "1MiB/s", "--devices", 2, "--load", "5ms", "--regrow", "64KiB", "--regrow-times", 1)
@@ -38,8 +38,9 @@ def test_a_client_that_names_no_backend_gets_a_simulated_vm_that_behaves_as_aske
     assert "simulated" in shared_cluster.run("vm", "show", "client").stdout
     migration = json.loads(shared_cluster.run("--json", "migrate", "client").stdout.splitlines()[-1])
     assert int(migration["finished_at"]) - int(migration["started_at"]) >= 300
+    tally = eventually(lambda: shared_cluster.json("migration", "show", "client").get("tally"), "the source's tally")
     # Only a host with --test-points tells its VMs of acknowledgments.
-    assert migration["tally"]["regrowths"] == 0
+    assert tally["regrowths"] == 0
 
 
 def test_a_vm_needs_a_host_with_its_backend(shared_cluster):

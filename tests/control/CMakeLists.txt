@@ -1,14 +1,22 @@
 baton_test(control_test
   SOURCES allocator_test.cc api_test.cc backend_test.cc
           claims_test.cc
+          default_deadline_test.cc
           clock_test.cc cordon_test.cc drain_forecast_test.cc drain_test.cc fleet_test.cc
           late_request_test.cc lost_store_test.cc migration_test.cc node.cc pacing_test.cc placement_test.cc puppet_host.cc
           redirection_test.cc restore_test.cc rig.cc rollout_test.cc shard_test.cc
+          policy_test.cc short_room_test.cc
           selection_test.cc status_test.cc voters_test.cc
+          overload_test.cc work_test.cc
           placement/host_failures_test.cc placement/packing_test.cc placement/resources_test.cc
   USES baton_behaviour_checks baton_control baton_memory_store)
+# work_test.cc counts the steps from one element of a std::map or std::set to the next.
+foreach(step incrementP incrementPK decrementP decrementPK)
+  target_link_options(control_test PRIVATE LINKER:--wrap=_ZSt18_Rb_tree_${step}St18_Rb_tree_node_base)
+endforeach()
 
 add_executable(control_bench EXCLUDE_FROM_ALL bench.cc)
 target_link_libraries(control_bench PRIVATE baton_control baton_memory_store)
 baton_test(turnstile_test SOURCES turnstile_test.cc USES baton_turnstile)
-baton_test(limits_test SOURCES agent_version_test.cc bounds_test.cc call_queue_test.cc USES baton_control)
+baton_test(limits_test SOURCES agent_version_test.cc bounds_test.cc call_queue_test.cc core_thread_test.cc
+           USES baton_control Boost::headers)

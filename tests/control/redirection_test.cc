@@ -9,32 +9,41 @@ constexpr uint64_t kSlow = 10'000'000;
 
 class RedirectionTest : public DrainTest {
  protected:
-  // Places twenty VMs blind, ten on each destination.
-  void SetUp() override {
+  void SetUp() override { place_blind(/*from_b=*/0); }
+  // Places twenty VMs of host a, and any of host b, half on each destination.
+  void place_blind(int from_b) {
     DrainTest::SetUp();
     add_destinations(2, 1);
     add_vms(20, "a", vm_spec(64_MiB));
+    add_vms(from_b, "b", vm_spec(64_MiB));
     start_drain(kAllAtOnce);
     wait(1s);
-    ASSERT_EQ(open_to("n1"), 10);
+    ASSERT_EQ(open_to("n1"), 10 + from_b / 2);
   }
-  // The source sends n0 and n1 all that they receive. `to_n1` is taken in turn, one for each heartbeat.
+  // The source sends n0 and n1 all that they receive. `to_n1` is taken in turn, each for 400 ms.
   struct Traffic {
     uint64_t to_n0 = kFast;
     std::vector<uint64_t> to_n1{kSlow};
     // If not, the source has been giving n1 only the odd turn.
     bool keeps_n1_busy = true;
     Bytes sent_of_each;
+    // In each of the first two seconds.
+    uint64_t source_once_sent = 0;
   };
   void keep_reporting(const Traffic& traffic) {
     const Bytes sent = traffic.sent_of_each;
     report_backlog("a",
                    fmt::format("attempts: 20 unsent_attempts: 20 unsent_bytes: {}", ((64_MiB - sent) * 20).count()));
-    for (size_t beat = 0; beat < 50; ++beat) {
-      const uint64_t to_n1 = traffic.to_n1[beat % traffic.to_n1.size()];
+    cluster::Traffic& report = host("a").traffic.emplace();
+    for (size_t beat = 0; beat < 80; ++beat) {
+      const uint64_t to_n1 = traffic.to_n1[beat / 4 % traffic.to_n1.size()];
+      const uint64_t sending = beat < 20 ? traffic.source_once_sent : traffic.to_n0 + to_n1;
+      report.set_bytes_per_s(sending);
+      report.set_delivered_bytes(report.delivered_bytes() + sending / 10);
       host("n0").received_bytes_per_s = traffic.to_n0;
       host("n1").received_bytes_per_s = to_n1;
       for (const cluster::VmRecord& vm : open_attempts()) {
+        if (vm.owner() != "a") continue;
         const uint64_t path = vm.attempt().destination() == "n0" ? traffic.to_n0 : traffic.keeps_n1_busy ? to_n1 : 0;
         report_progress(vm.name(),
                         fmt::format("left_bytes: {} tally {{ sent_bytes: {} }}", (64_MiB - sent).count(), sent.count()),
@@ -59,19 +68,50 @@ TEST_F(RedirectionTest, TheyStayWithAHostThatHasMerelyNotBeenSentMuch) {
   EXPECT_EQ(open_to("n1"), 10);
 }
 
+TEST_F(RedirectionTest, TheyLeaveAHostThatIsHalfAsFastIfItsSourceHasShownThatItCanSendMore) {
+  keep_reporting({.to_n0 = 2 * kSlow, .source_once_sent = kFast});
+  EXPECT_LT(open_to("n1"), 9);
+}
+
+TEST_F(RedirectionTest, TheyStayWithAHostThatGetsHalfAsMuchFromASourceThatHasNoMoreToGive) {
+  keep_reporting({.to_n0 = 2 * kSlow, .source_once_sent = 3 * kSlow});
+  EXPECT_EQ(open_to("n1"), 10);
+}
+
 TEST_F(RedirectionTest, TheyStayWithAHostWhoseRateComesAndGoesAsBehindAFullUplink) {
-  keep_reporting({.to_n1 = {kSlow, kSlow * 11 / 10, kSlow * 12 / 10, kSlow * 9 / 10, kSlow * 8 / 10}});
+  keep_reporting({.to_n1 = {kSlow, kSlow * 12 / 10, kSlow * 7 / 10}});
   EXPECT_EQ(open_to("n1"), 10);
 }
 
-TEST_F(RedirectionTest, TheyStayOnceMostOfTheirStateIsThere) {
-  keep_reporting({.sent_of_each = 40_MiB});
+TEST_F(RedirectionTest, TheyStayWhereTheDestinationsDifferLittleThoughTheSourceCanSendMore) {
+  // Counting by destination would miss attempts that change places.
+  const auto numbers = [&] {
+    std::map<std::string, uint64_t> by_vm;
+    for (const cluster::VmRecord& vm : open_attempts()) by_vm[vm.name()] = vm.attempt().number();
+    return by_vm;
+  };
+  const auto before = numbers();
+  keep_reporting({.to_n0 = kSlow * 11 / 10, .source_once_sent = kFast});
+  EXPECT_EQ(numbers(), before);
+}
+
+TEST_F(RedirectionTest, TheyStayOnceAThirdOfTheirStateIsThere) {
+  keep_reporting({.sent_of_each = 22_MiB});
   EXPECT_EQ(open_to("n1"), 10);
 }
 
-TEST_F(RedirectionTest, TheyStayWhereTheDestinationsDifferLittle) {
-  keep_reporting({.to_n0 = kSlow * 25 / 10});
-  EXPECT_EQ(open_to("n1"), 10);
+class RedirectionWithTwoSourcesTest : public RedirectionTest {
+ protected:
+  void SetUp() override { place_blind(/*from_b=*/2); }
+};
+
+TEST_F(RedirectionWithTwoSourcesTest, AttemptsStayForAsLongAsAnotherHostOfTheRackHasAReservation) {
+  host("b").traffic.emplace().set_reservation(1);
+  keep_reporting({});
+  EXPECT_EQ(open_to("n1"), 11);
+  host("b").traffic->clear_reservation();
+  keep_reporting({});
+  EXPECT_LT(open_to("n1"), 11);
 }
 
 }  // namespace

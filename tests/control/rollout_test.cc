@@ -156,6 +156,64 @@ TEST_F(RolloutTest, ItHaltsAtItsNumberOfFailuresUntilItIsResumed) {
   EXPECT_FALSE(call(&Api::get_host, named(broken.host()))->cordoned());
 }
 
+TEST_F(RolloutTest, AQuickCommandThatBreaksAgentsTakesDownNoMoreThanTheWindow) {
+  add_fleet(9, 1, 0);
+  start("max_hosts: 2");
+  std::vector<std::string> broken;
+  for (int round = 0; round < 200; ++round, wait(50ms)) {
+    const Taken taken = take();
+    if (taken.host().empty()) continue;
+    host(broken.emplace_back(taken.host())).go_silent();
+    report(taken).value();
+  }
+  ASSERT_THAT(broken, SizeIs(2));
+  EXPECT_EQ(shown().hosts_not_back(), 2);
+  for (const std::string& name : broken) host(name).restart();
+  work();
+  EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
+}
+
+TEST_F(RolloutTest, AVmGoesToAHostThatIsBackRatherThanToOneThatIsOnlyReportedDone) {
+  add_fleet(2, 1, 0);
+  start("max_hosts: 2");
+  const Taken broken = take();
+  const Taken back = take();
+  host(broken.host()).go_silent();
+  for (const Taken& taken : {broken, back}) report(taken).value();
+  wait(100ms);
+  for (const char* vm : {"x", "y"}) {
+    add_vm(vm, "");
+    EXPECT_EQ(record(vm).owner(), back.host());
+  }
+}
+
+TEST_F(RolloutTest, ItSaysWhetherAReadyHostAwaitsAWorkerALeaseOrItsOwnReturn) {
+  add_fleet(3, 1, 0);
+  start("max_hosts: 1");
+  EXPECT_THAT(shown().waiting_for(), HasSubstr("workers to take"));
+  host(take("lease_ms: 20000").host()).go_silent();
+  wait(15s);
+  EXPECT_THAT(shown().waiting_for(), HasSubstr("leases to end"));
+  wait(10s);
+  EXPECT_THAT(shown().waiting_for(), HasSubstr("h0 to return"));
+  EXPECT_EQ(hosts_in("READY").at(0).worker(), "");
+}
+
+TEST_F(RolloutTest, ItSaysHowLongItHasLeftOnlyWhileItKeepsItsPace) {
+  add_fleet(20, 1, 0);
+  start("max_hosts: 2");
+  EXPECT_FALSE(shown().has_seconds_left());
+  for (int wave = 0; wave < 6; ++wave) {
+    wait(10s);
+    for (const Taken& taken : {take(), take()}) report(taken).value();
+  }
+  wait(1s);
+  EXPECT_NEAR(shown().seconds_left(), 39, 1);
+  wait(1min);
+  EXPECT_FALSE(shown().has_seconds_left());
+  EXPECT_NEAR(shown().seconds_since_progress(), 61, 1);
+}
+
 TEST_F(RolloutTest, ImpossibleLimitsChangeNothing) {
   add_fleet(4, 1, 2);
   for (const char* limits : {"", "max_hosts: 1 max_per_rack: 2", "max_hosts: 1 reserve_percent: 100"}) {

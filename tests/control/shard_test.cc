@@ -109,6 +109,29 @@ TEST_F(Rig, AFullControllerLeavesTheRestOfItsRackToAnother) {
   EXPECT_EQ(asked->controller.stats().unreachable_hosts, 0);
 }
 
+TEST_F(Rig, StandbyStreamsTakeOnlyTheDescriptorsThatAttachedHostsLeave) {
+  Node& node = start_controller({.most_hosts = 20});
+  for (int i = 0; i < 10; ++i) add_host(fmt::format("h{}", i));
+  PuppetHost bystander{*this, {}};
+  bystander.go_silent();
+  const auto stand_by = [&](const std::string& host) {
+    const SessionId id{sessions.size() + 1};
+    sessions[id] = &bystander;
+    node.controller.on_host_message(id, parse<cluster::HostMessage>(fmt::format("standby {{ host: '{}' }}", host)));
+    return node.controller.stats().standby_streams;
+  };
+  EXPECT_EQ(stand_by("unknown"), 0);
+  EXPECT_EQ(stand_by("h0"), 1);
+  EXPECT_EQ(stand_by("h0"), 1);
+  for (int i = 1; i < 10; ++i) stand_by(fmt::format("h{}", i));
+  EXPECT_EQ(node.controller.stats().standby_streams, 7);
+
+  for (int i = 10; i < 20; ++i) add_host(fmt::format("h{}", i));
+  wait(1s);
+  EXPECT_EQ(node.controller.stats().sessions, 20);
+  EXPECT_EQ(node.controller.stats().standby_streams, 0);
+}
+
 TEST_F(Rig, NoHostIsCalledUnreachableWhileTheCrowdThatItLeftWithIsStillReturning) {
   start_controller();
   for (int i = 0; i < 200; ++i) add_host(fmt::format("h{:03}", i));

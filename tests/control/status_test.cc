@@ -147,28 +147,31 @@ TEST_F(StatusTest, AWarningLastsOnlyWhileItsOwnerRepeatsIt) {
 TEST_F(StatusTest, ADryRunNamesTheSlowestLimitThatAVmIsTooBigFor) {
   add_destinations(1, 2);
   add_vm("vm", "a", vm_spec(1024_MiB));
+  const std::string in_two_minutes = "settings { deadline_ms: 120000 } ";
   const auto set_links = [&](const std::string& hosts, const std::string& bandwidth) {
     call(&Api::set_host_bandwidth, fmt::format("selector {{ hosts: {} }} bandwidth {{ {} }}", hosts, bandwidth))
         .value();
   };
-  EXPECT_EQ(obstacle(), "");
-  EXPECT_EQ(obstacle("limits { cap_bytes_per_s: 10000000 }"), "");
-  EXPECT_THAT(obstacle("limits { cap_bytes_per_s: 9000000 }"), HasSubstr("the drain's cap"));
+  EXPECT_EQ(obstacle(in_two_minutes), "");
+  EXPECT_EQ(obstacle(in_two_minutes + "limits { cap_bytes_per_s: 10000000 }"), "");
+  EXPECT_THAT(obstacle(in_two_minutes + "limits { cap_bytes_per_s: 9000000 }"), HasSubstr("the drain's cap"));
   EXPECT_NEAR(call(&Api::start_drain, kOld + "dry_run: true limits { cap_bytes_per_s: 9000000 }")->seconds_to_copy(),
               124, 1);
   report_backlog("a", "bytes_per_s: 1000000");
   wait(1s);
-  EXPECT_THAT(obstacle(), HasSubstr("as last measured"));
+  EXPECT_THAT(obstacle(in_two_minutes), HasSubstr("as last measured"));
   set_links("'a'", "capacity_bytes_per_s: 100000000");
   set_links("'n0'", "capacity_bytes_per_s: 8000000");
-  EXPECT_EQ(obstacle(), "");
+  EXPECT_EQ(obstacle(in_two_minutes), "");
   set_links("'n1'", "capacity_bytes_per_s: 8000000");
-  EXPECT_THAT(obstacle(), HasSubstr("the fastest destination's link"));
+  EXPECT_THAT(obstacle(in_two_minutes), HasSubstr("the fastest destination's link"));
   call(&Api::set_rack_bandwidth, "racks: 'old' bandwidth { capacity_bytes_per_s: 7000000 }").value();
-  EXPECT_THAT(obstacle(), HasSubstr("its rack's uplink"));
+  EXPECT_THAT(obstacle(in_two_minutes), HasSubstr("its rack's uplink"));
   set_links("'a'", "cap_bytes_per_s: 6000000");
-  EXPECT_THAT(obstacle(), HasSubstr("its host's cap"));
+  EXPECT_THAT(obstacle(in_two_minutes), HasSubstr("its host's cap"));
   EXPECT_EQ(obstacle("settings { deadline_ms: 600000 }"), "");
+  EXPECT_EQ(obstacle(), "");
+  EXPECT_THAT(obstacle("limits { cap_bytes_per_s: 200000 }"), HasSubstr("the drain's cap"));
 }
 
 TEST_F(StatusTest, ADryRunKnowsThatSlowDevicesDoNotFitThePauseBudget) {

@@ -29,6 +29,8 @@ class TurnstileTest : public ::testing::Test {
                      .catch_up = [this] { caught_up_.acquire(); }});
   }
 
+  void set_shut(bool shut) { turnstile_.set_shut(shut); }
+
   // The number of the next caller to be admitted, or -1 if there is none in that time.
   int next(Duration within = 60s) {
     if (!arrivals_.try_acquire_for(within)) return -1;
@@ -64,6 +66,18 @@ class TurnstileTest : public ::testing::Test {
   std::counting_semaphore<> arrivals_{0};
   Turnstile turnstile_{"127.0.0.1:0"};
 };
+
+TEST_F(TurnstileTest, TurnsCallersAwayWhileItIsShut) {
+  set_shut(true);
+  open();
+  char answer = 0;
+  boost::system::error_code closed;
+  call(1).read_some(boost::asio::buffer(&answer, 1), closed);
+  EXPECT_TRUE(closed);
+  set_shut(false);
+  call(2);
+  EXPECT_EQ(next(), 2);
+}
 
 TEST_F(TurnstileTest, AdmitsNoMoreUntilTheServerHasCaughtUp) {
   fill_the_server();

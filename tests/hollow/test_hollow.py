@@ -1,11 +1,14 @@
 """Hollow hosts in the workload runner: how they are dealt out, how they are checked, and one whole run."""
 
+import asyncio
+import socket
 from pathlib import Path
 
 import pytest
 
 from support.workloads import events_in, finish, start_workload, summary_in
 from workload.checker import summarize
+from workload.hollow.hosts import Orders
 from workload.hollow.processes import HOSTS_PER_PROCESS, describe
 from workload.load import from_document
 from workload.plan import Plan
@@ -31,6 +34,25 @@ def test_a_rack_that_is_too_large_is_split_and_so_is_its_uplink():
     plan = plan_of({"rack_uplink_mbit": 1000}, count=2 * HOSTS_PER_PROCESS)
     uplinks = [describe(plan, hosts)["uplink_mbit"] for hosts in plan.hollow_processes.values()]
     assert uplinks == [{"h-rack-0": 500}, {"h-rack-0": 500}]
+
+
+def test_orders_for_thousands_of_hosts_all_arrive_though_nobody_waits_for_them(tmp_path):
+    def obey(listener, count):
+        connection = listener.accept()[0]
+        connection.settimeout(30)
+        with connection, connection.makefile() as lines:
+            for _ in range(count):
+                assert lines.readline().endswith("}\n")
+                connection.sendall(b"ok\n")
+
+    async def give(listener, count):
+        orders = Orders(tmp_path / "orders")
+        for number in range(count):
+            orders.give(host=f"h-{number}", action="CUT")
+        await asyncio.to_thread(obey, listener, count)
+
+    with socket.create_server(str(tmp_path / "orders"), family=socket.AF_UNIX) as listener:
+        asyncio.run(give(listener, 3000))
 
 
 def violations(*lives):
@@ -79,3 +101,14 @@ def test_after_a_restore_vms_are_created_and_drained_without_the_hosts_that_are_
     [restored] = [event["t"] for event in events if event["ev"] == "restore"]
     returned = {event["host"] for event in events if event["ev"] == "attached" and event["t"] > restored}
     assert {host.split("-")[0] for host in returned} == {"rest", "due"}
+
+
+@pytest.mark.timed
+def test_whole_racks_and_every_controller_are_struck_while_each_host_has_a_drain_of_its_own(tmp_path):
+    finish(start_workload(Path(__file__).with_name("small-storm.toml"), tmp_path))
+    events = events_in(tmp_path)
+    struck = {event["target"]: set(event["hosts"]) for event in events if event["ev"] == "fault"}
+    assert struck["rest"] == {f"rest-{number}" for number in range(40) if number % 10 < 2}
+    assert struck["rest"] == {event["host"] for event in events if event["ev"] == "fenced"}
+    assert (len(struck["planner"]), len(struck["controller_all"])) == (1, 2)
+    assert len({event["drain"] for event in events if event["ev"] == "report"}) == 4

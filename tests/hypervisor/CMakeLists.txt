@@ -6,7 +6,7 @@ target_compile_definitions(hypervisor_test PRIVATE BATON_SANITIZED=${sanitized})
 
 baton_library(driven_hosts
   SOURCES contract/driven_host.cc contract/mover.cc
-  USES baton_base baton_vm_messages protobuf::libprotobuf GTest::gtest)
+  USES baton_base baton_messages GTest::gtest)
 baton_test(vm_contract_test SOURCES contract/contract_test.cc USES baton_model sim_test_hosts)
 
 add_executable(dirty_log_speed dirty_log_speed.cc)

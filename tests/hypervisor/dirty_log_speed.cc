@@ -43,7 +43,16 @@ void measure(Bytes size) {
   layout->populated().set({0, sharing.pages()});
   std::optional<SharedDirtyLog> log;
   const Duration setup = time_of([&] { log.emplace(layout); });
-  fmt::print("{}: the first round takes {} to list, once an attempt\n", to_string(size), to_string(setup));
+  fmt::print("{}: the first round takes {} to begin\n", to_string(size), to_string(setup));
+  take_round(*log);
+  layout->dirty().set({0, sharing.pages()});
+  fmt::print("a round of every page takes {} to begin\n", to_string(time_of([&] { log->begin_round(); })));
+  layout->dirty().set({0, sharing.pages()});
+  peer::Chunk first;
+  fmt::print("its first chunk takes {} to find, if all are written again\n",
+             to_string(time_of([&] { log->take(kChunk, first); })));
+  take_round(*log);
+  log->begin_round();
   take_round(*log);
 
   std::mt19937_64 random(size.count());

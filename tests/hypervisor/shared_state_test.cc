@@ -52,6 +52,46 @@ TEST_F(SharedMemory, LandingScatteredPagesInALargeVmAllocatesLittleMoreThanThose
   EXPECT_LT(process.file().allocated(), MemoryFile::kUnit);
 }
 
+// An agent maps the files of VMs that were started before it was upgraded.
+TEST(MemoryFile, KeepsTheSizesThatEarlierVersionsExpect) {
+  for (const auto& [size, file_size] : {std::pair{4_MiB, 4_MiB + 4_KiB}, std::pair{65_MiB, 65_MiB + 4_KiB},
+                                        std::pair{257_MiB, 264_MiB + 4_KiB}, std::pair{64_GiB, 64_GiB + 8_KiB}}) {
+    EXPECT_EQ(Bytes{static_cast<uint64_t>(::lseek(MemoryFile("test", size).fd(), 0, SEEK_END))}, file_size);
+  }
+}
+
+TEST(MemoryFile, AllocatingTheLastUnitKeepsWhatWasWrittenAndStaysSealed) {
+  const MemoryFile file("test", 35_MiB + 12_KiB);
+  file.bytes((33_MiB).count(), 1)[0] = std::byte{7};
+  file.allocate(file.size().count() - 1, 1);
+  EXPECT_EQ(file.bytes((33_MiB).count(), 1)[0], std::byte{7});
+  EXPECT_GE(file.allocated(), 3_MiB);
+  EXPECT_LT(file.allocated(), 4_MiB);
+  EXPECT_NE(::ftruncate(file.fd(), 0), 0);
+}
+
+TEST(MemoryFile, AUnitThatIsBeingFilledWithSmallPagesIsLeftToThem) {
+  const MemoryFile file("test", 64_MiB);
+  file.allocate_pages(0, (1_MiB).count());
+  const Bytes before = file.allocated();
+  EXPECT_TRUE(file.try_allocate_unit(0));
+  EXPECT_LE(file.allocated(), before + 4_KiB);
+}
+
+TEST(SharedLayout, OnlyALargeWindowIsAllocatedBeforeItsUseAndAllOfItIsGivenBack) {
+  vm::Sharing sharing;
+  sharing.set_pages(200);
+  for (const Bytes size : {8_MiB, 8_MiB, 1_MiB}) sharing.add_window_sizes(size.count());
+  const SharedLayout layout(sharing);
+  layout.allocate_window(2);
+  EXPECT_EQ(layout.file().allocated(), Bytes{});
+  layout.allocate_window(0);
+  layout.allocate_window(1);
+  EXPECT_EQ(layout.file().allocated(), 14_MiB);
+  layout.release_windows();
+  EXPECT_EQ(layout.file().allocated(), Bytes{});
+}
+
 TEST_F(SharedMemory, TheFirstRoundIsThePopulatedPagesInRuns) {
   vm->populated().set({0, 100});
   vm->populated().set({199, 1});
@@ -96,6 +136,78 @@ TEST_F(SharedMemory, ANewRoundKeepsPagesThatTheLastHadPutOff) {
   log.begin_round();
   EXPECT_THAT(take(log, 200), ElementsAre(74, 118, 199, 1, 0, 64));
   EXPECT_EQ(log.round_left(), Bytes{});
+}
+
+// More words than one call deals with.
+class LargeSharedMemory : public ::testing::Test {
+ protected:
+  static constexpr uint64_t kPages = (20_GiB).count() / kPage.count();
+
+  static vm::Sharing sharing() {
+    vm::Sharing sharing;
+    sharing.set_pages(kPages);
+    return sharing;
+  }
+
+  void write(hypervisor::Run run) { vm->dirty_count() += static_cast<int64_t>(vm->dirty().set(run)); }
+
+  // Adds one to each page that the rest of the round holds.
+  void take_round(DirtyLog& log) {
+    while (!log.round_left().none()) {
+      peer::Chunk chunk;
+      log.take(64_MiB, chunk);
+      ASSERT_TRUE(chunk.bytes() > 0 || log.round_left().none());
+      for (int run = 0; run < chunk.pages_size(); run += 2) {
+        for (uint64_t page = 0; page < chunk.pages(run + 1); ++page) ++times_sent[chunk.pages(run) + page];
+      }
+    }
+  }
+
+  const std::shared_ptr<SharedLayout> vm = std::make_shared<SharedLayout>(sharing());
+  std::vector<uint8_t> times_sent = std::vector<uint8_t>(kPages);
+};
+
+TEST_F(LargeSharedMemory, TheFirstRoundHasEachPopulatedPageOnce) {
+  vm->populated().set({0, kPages - 100});
+  SharedDirtyLog log(vm);
+  EXPECT_EQ(log.round_left(), kPage * kPages);
+  take_round(log);
+  EXPECT_EQ(std::count(times_sent.begin(), times_sent.end() - 100, 1), kPages - 100);
+  EXPECT_EQ(std::count(times_sent.end() - 100, times_sent.end(), 0), 100);
+}
+
+TEST_F(LargeSharedMemory, ARoundBeginsWithoutReadingTheWholeBitmapAndStillCountsAllOfIt) {
+  SharedDirtyLog log(vm);
+  write({0, kPages});
+  log.begin_round();
+  EXPECT_NE(vm->dirty().word(vm->dirty().words() - 1), 0);
+  EXPECT_EQ(log.round_left(), kPage * kPages);
+  EXPECT_EQ(log.dirtied(), Bytes{});
+  take_round(log);
+  EXPECT_EQ(std::ranges::count(times_sent, 1), kPages);
+  EXPECT_EQ(log.dirtied(), Bytes{});
+}
+
+TEST_F(LargeSharedMemory, ARoundThatBeginsDuringTheLastOnesSweepLosesNoPage) {
+  vm->populated().set({0, kPages});
+  SharedDirtyLog log(vm);
+  write({0, kPages / 2});
+  log.begin_round();
+  write({3, 1});
+  log.begin_round();
+  take_round(log);
+  EXPECT_EQ(std::ranges::count(times_sent, 0), 0);
+  EXPECT_EQ(log.dirtied(), Bytes{});
+}
+
+TEST_F(LargeSharedMemory, ALongSearchThroughRewrittenPagesEndsWithAPage) {
+  vm->populated().set({0, kPages});
+  SharedDirtyLog log(vm);
+  write({0, kPages});
+  peer::Chunk chunk;
+  log.take(kPage, chunk);
+  EXPECT_EQ(chunk.bytes(), kPage.count());
+  EXPECT_GT(log.round_left(), kPage * kPages / 2);
 }
 
 // Writers put a new version in a page and then set its bit. The reader copies the versions of the pages that it finds.

@@ -61,6 +61,20 @@ def test_a_vm_that_dies_on_a_cordoned_host_starts_on_another_with_its_writes(clu
     assert not cluster.json("host", "show", "host-0")["avoided"]
 
 
+def test_a_vm_that_dies_while_it_migrates_off_a_cordoned_host_recovers_there_and_is_not_said_to_have_moved(cluster):
+    name = cluster.start_slow_migration("db")["name"]
+    cluster.run("vm", "write", "db", 1, 111)
+    cluster.run("host", "cordon", "host-0", "--reason", "a new kernel")
+    os.kill(int((cluster.dir / "host-0/run/db/lock").read_text()), signal.SIGKILL)
+
+    def over_or_retried():
+        migration = cluster.json("migration", "show", name)
+        return (migration["state"] != "RUNNING" or migration["attempts"] > 1) and migration
+
+    assert eventually(over_or_retried, "the migration to go on")["state"] == "RUNNING"
+    assert (cluster.read("db", 1), host_of(cluster, "db")) == (111, "host-0")
+
+
 def test_a_drain_moves_a_small_vm_aside_for_one_that_needs_a_whole_host(start_cluster):
     cluster = start_cluster("--models", "a1=4")
     for name, host, devices in [("large", "host-0", 4), ("one", "host-1", 1), ("two", "host-2", 2)]:

@@ -202,6 +202,7 @@ TEST_F(DestinationTest, IsInAPauseForNoLongerThanItsTurnEvenIfItHearsNothingMore
 TEST_F(DestinationTest, KeepsItsCopyWhenPaddingTrailsTheLastState) {
   reach_prepared();
   EXPECT_THAT(host.peer("chunk { bytes: 100 }"), IsEmpty());
+  EXPECT_THAT(host.peer("chunk { bytes: 100 number: 1 }"), IsEmpty());
 }
 
 TEST_F(DestinationTest, DropsACopyWhoseProcessDoesNotAnswerForASixthOfTheDeadline) {

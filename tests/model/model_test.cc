@@ -166,6 +166,21 @@ TEST_F(ModelTest, DirtiesNoMoreThanItsHotSetAndLessWhenThrottled) {
   EXPECT_NEAR(log.dirtied().real(), 1e5, 1e4);
 }
 
+TEST_F(ModelTest, AGuestThatWorksInPhasesDirtiesNothingWhileItRests) {
+  source.launch(
+      "start { epoch: 1 first_boot: true spec { memory_bytes: 4000000000 "
+      "behaviour { dirty_bytes_per_s: 1e6 hot_fraction: 1 period_ms: 4000 busy_share: 0.25 } } }");
+  source.send("begin_precopy { migration: 'm' }");
+  hypervisor::DirtyLog& log = source.vms.dirty_log(kVm);
+  wait(1s);
+  EXPECT_NEAR(log.dirtied().real(), 4e6, 5e4);
+  log.begin_round();
+  wait(2900ms);
+  EXPECT_EQ(log.dirtied(), Bytes{});
+  wait(600ms);
+  EXPECT_NEAR(log.dirtied().real(), 2e6, 1e5);
+}
+
 TEST_F(ModelTest, TakesNothingMoreWhileItLoadsABatch) {
   begin("load_ms: 500");
   copy_device();

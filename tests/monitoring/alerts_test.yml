@@ -74,6 +74,21 @@ tests:
           - { labels: '{alertname="BatonVmsCannotStart"}', value: 1 }
           - { labels: '{alertname="BatonHostsUnreachable"}', value: 1 }
 
+  - name: a rollout whose hosts each take most of an hour, and which then stands still and halts
+    interval: 1m
+    input_series:
+      - { series: baton_controller_planner, values: "1x240" }
+      - { series: baton_rollout_standstill_seconds, values: "0+60x59 0+60x119 0x60" }
+      - { series: 'baton_rollouts{state="halted"}', values: "0x179 1x60" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 130m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 140m
+        exp_samples: [{ labels: '{alertname="BatonRolloutStuck"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 190m
+        exp_samples: [{ labels: '{alertname="BatonRolloutHalted"}', value: 1 }]
+
   - name: certificates near their end, where people's may be short on purpose
     interval: 1m
     input_series:

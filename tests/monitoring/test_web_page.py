@@ -199,3 +199,17 @@ def test_vms_that_are_down_come_first_here_and_show_everywhere_else(start_cluste
         cluster.run("vm", "delete", "web-0")
         eventually(lambda: not page.each(".alarm"), "the VM to run again")
     assert cluster.json("vm", "list", "--down") == []
+
+
+def test_a_rollout_shows_its_hosts_by_rack_and_what_is_blocked(start_cluster):
+    cluster = start_cluster()
+    cluster.run("vm", "create", "db", "--count", 3, "--group", "db", *SMALL)
+    cluster.run("rollout", "start", "kernel", "--all")
+    cluster.await_metric('baton_rollout_hosts{state="blocked"} 3')
+    with page_of(cluster) as page:
+        page.open(cluster.json("web")["link"], "Rollouts")
+        page.click("a[href='#rollout=kernel']")
+        text = page.wait_for("Hosts by rack")
+        assert "0 of 3" in text and text.count("the only room is beside its own group") == 3
+        assert all(width > 0 for width in page.each(".racks i.hatched", "offsetWidth") or [0])
+        page.screenshot("rollout")

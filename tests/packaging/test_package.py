@@ -14,6 +14,12 @@ def run(*command, **options):
     return subprocess.run(command, capture_output=True, text=True, timeout=600, **options)
 
 
+def settings_of(root, service):
+    unit = configparser.ConfigParser()
+    unit.read(root / f"lib/systemd/system/baton-{service}.service")
+    return unit["Service"]
+
+
 @pytest.fixture(scope="module")
 def root(tmp_path_factory):
     """The package's files, with its control files in DEBIAN/."""
@@ -40,11 +46,32 @@ def test_systemd_finds_nothing_wrong_with_the_units(root, tmp_path):
 
 
 def test_restarting_the_agent_spares_its_vms_and_their_sockets(root):
-    unit = configparser.ConfigParser()
-    unit.read(root / "lib/systemd/system/baton-host.service")
-    service = unit["Service"]
+    service = settings_of(root, "host")
     assert (service["KillMode"], service["RuntimeDirectoryPreserve"]) == ("process", "yes")
     assert f'run-dir = "/run/{service["RuntimeDirectory"]}"' in (root / "etc/baton/host.toml").read_text()
+
+
+def test_the_agents_unit_lets_it_read_its_interfaces_counters(root):
+    # The agent calls getifaddrs, and reads /proc/self/net/dev.
+    agent = settings_of(root, "host")
+    assert "AF_NETLINK" in agent.get("RestrictAddressFamilies", "AF_NETLINK") and "ProcSubset" not in agent
+
+
+@pytest.mark.parametrize(
+    "available, before, after",
+    [
+        ("reno cubic bbr dctcp", "reno dctcp", "reno dctcp cubic bbr"),
+        ("reno cubic bbr", "bbr reno cubic", "bbr reno cubic"),
+        ("reno cubic bbr2", "reno bbr2", "reno bbr2 cubic"),
+    ],
+)
+def test_it_loads_bbr_and_adds_to_the_algorithms_that_are_allowed(root, tmp_path, available, before, after):
+    assert "tcp_bbr" in (root / "usr/lib/modules-load.d/baton.conf").read_text().splitlines()
+    allowed = tmp_path / "tcp_allowed_congestion_control"
+    allowed.write_text(before + "\n")
+    (tmp_path / "tcp_available_congestion_control").write_text(available + "\n")
+    run(root / settings_of(root, "host")["ExecStartPre"].removeprefix("-+/"), tmp_path, check=True)
+    assert allowed.read_text() == after + "\n"
 
 
 @pytest.mark.parametrize("service", SERVICES)

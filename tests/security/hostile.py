@@ -25,8 +25,12 @@ def framed(payload=b"", **fields):
 
 
 def read_frame(stream):
-    header, payload = struct.unpack(">II", stream.read(8))
-    return peer_pb.Frame.FromString(stream.read(header + payload)[:header])
+    """The next one that is an answer. A destination may ask any of its links for quiet at any time."""
+    while True:
+        header, payload = struct.unpack(">II", stream.read(8))
+        frame = peer_pb.Frame.FromString(stream.read(header + payload)[:header])
+        if not frame.HasField("quiet"):
+            return frame
 
 
 def expect(code, words, call):

@@ -41,6 +41,18 @@ const std::vector<Variant> kVariants{
        spec.set_memory_bytes((300_MiB).count());
        spec.mutable_behaviour()->set_zero_fraction(0.7);
      }},
+    {"HashedInTheBackground", [](v1::VmSpec& spec) { spec.set_memory_bytes((260_MiB).count()); }},
+    {"WithADeviceInHugePages",
+     [](v1::VmSpec& spec) {
+       v1::DeviceGroup& large = *spec.add_devices() = spec.devices(0);
+       large.set_count(1);
+       large.set_state_bytes((37_MiB).count());
+     }},
+    {"WorkingInPhases",
+     [](v1::VmSpec& spec) {
+       spec.mutable_behaviour()->set_period_ms(7.5);
+       spec.mutable_behaviour()->set_busy_share(0.3);
+     }},
     {"WritingFasterThanAHostCan", [](v1::VmSpec& spec) { spec.mutable_behaviour()->set_dirty_bytes_per_s(1e11); }},
     {"Regrowing", [](v1::VmSpec& spec) { repeat(add_regrowth(spec, 70_KiB), 2, 20); }},
     {"RegrowingBeyondItsSize", [](v1::VmSpec& spec) { repeat(add_regrowth(spec, 300_KiB), 3, 4); }},

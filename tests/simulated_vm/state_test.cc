@@ -141,6 +141,37 @@ TEST(WritePattern, WritesEvenlyAtItsRate) {
   for (const int count : count_writes(0)) EXPECT_NEAR(count, 500, 100);
 }
 
+// How many blocks a guest with a period of a second writes in each tenth of ten periods, at 1,000 a second on average.
+std::vector<int> writes_in_phases(uint64_t seed) {
+  v1::GuestBehaviour guest;
+  guest.set_seed(seed);
+  guest.set_period_ms(1000);
+  guest.set_busy_share(0.25);
+  const RegionShape shape{.block_size = 512, .blocks = 1000};
+  std::vector<uint64_t> ledger(shape.ledger_words());
+  const Region region(shape, ledger, nullptr, 0);
+  const WritePattern pattern(shape, region.all(), 512'000, 0, model::Rhythm(guest));
+  std::vector<int> counts(100);
+  for (uint64_t tenth = 0; tenth < counts.size(); ++tenth) {
+    pattern.play(region, 100 * tenth, 100 * (tenth + 1), [&](uint64_t) { ++counts[tenth]; });
+  }
+  return counts;
+}
+
+TEST(WritePattern, WritesOnlyInTheBusyPartOfEachPeriodAtTheSameAverageRate) {
+  const std::vector<int> counts = writes_in_phases(1);
+  EXPECT_NEAR(std::reduce(counts.begin(), counts.end()), 10'000, 1);
+  EXPECT_NEAR(std::ranges::max(counts), 400, 1);
+  EXPECT_GE(std::ranges::count(counts, 0), 60);
+  for (size_t tenth = 10; tenth < counts.size(); ++tenth) EXPECT_NEAR(counts[tenth], counts[tenth - 10], 1);
+}
+
+TEST(WritePattern, EachSeedHasItsOwnOffsetInThePeriod) {
+  const std::vector<int> one = writes_in_phases(1);
+  const std::vector<int> other = writes_in_phases(2);
+  EXPECT_FALSE(std::ranges::equal(one, other, [](int left, int right) { return (left == 0) == (right == 0); }));
+}
+
 TEST(WritePattern, FollowsZipfsLaw) {
   const std::vector<int> counts = count_writes(1);
   EXPECT_EQ(std::reduce(counts.begin(), counts.end()), 50'000);

@@ -17,14 +17,15 @@ void World::run_one() {
   io.run_one_for(1ms);
 }
 
-TestHost::TestHost(World& world, const std::string& name)
+TestHost::TestHost(World& world, const std::string& name, Programs programs, Flags flags)
     : DrivenHost(world),
       world_(world),
-      options_{.programs = {{"simulated", BATON_VM_PROGRAM}},
+      options_{.programs = std::move(programs),
                .host = HostName{name},
                .run_dir = world.folder / name / "run",
                .data_dir = world.folder / name / "data",
-               .history = world.history} {
+               .history = world.history,
+               .flags = std::move(flags)} {
   start_agent();
 }
 
@@ -41,7 +42,7 @@ void TestHost::on_agent_lost() {
 
 TestHost::Facts TestHost::facts() {
   const nlohmann::json answer = stat();
-  return {answer["state"] == "running", answer["tracking"], answer["throttle_percent"]};
+  return {answer["state"] == "running", answer["tracking"].get<bool>(), answer["throttle_percent"]};
 }
 
 size_t TestHost::count_events(const std::string& kind) const {

@@ -26,9 +26,13 @@ class World final : public contract::World {
   void run_one() override;
 };
 
-class TestHost final : public contract::DrivenHost {
+class TestHost : public contract::DrivenHost {
  public:
-  TestHost(World& world, const std::string& name);
+  using Programs = decltype(hypervisor::ProcessOptions::programs);
+  using Flags = decltype(hypervisor::ProcessOptions::flags);
+
+  TestHost(World& world, const std::string& name, Programs programs = {{"simulated", BATON_VM_PROGRAM}},
+           Flags flags = {});
   ~TestHost() override;
 
   hypervisor::ProcessHypervisor& hypervisor() override { return *hypervisor_; }
@@ -50,10 +54,12 @@ class TestHost final : public contract::DrivenHost {
   // The VM's process, which leads the group of its devices.
   pid_t pid() const;
 
+ protected:
+  size_t count_events(const std::string& kind) const;
+
  private:
   void on_agent_starting() override { hypervisor_.emplace(world_.io, options_); }
   void on_agent_lost() override;
-  size_t count_events(const std::string& kind) const;
 
   World& world_;
   const hypervisor::ProcessOptions options_;

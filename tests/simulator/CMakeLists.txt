@@ -3,9 +3,10 @@ target_include_directories(baton_memory_store PUBLIC ${PROJECT_SOURCE_DIR})
 baton_test(memory_store_test SOURCES scenarios/memory_store_test.cc USES baton_memory_store)
 
 baton_library(baton_simulator
-  SOURCES alone.cc campaign.cc scenario.cc store_mistake_trial.cc trial.cc
+  SOURCES alone.cc campaign.cc rollout_trial.cc scenario.cc store_mistake_trial.cc trial.cc
           actors/absences.cc actors/faults.cc actors/liar.cc actors/lost_quorum.cc actors/operator.cc actors/runbook.cc
-          actors/store_mistakes.cc actors/storm.cc
+          actors/rollout_workers.cc actors/store_mistakes.cc actors/storm.cc actors/tenants.cc
+          checkers/policy_checker.cc checkers/rollout_checker.cc
           checkers/cap_usage.cc checkers/claim_checker.cc checkers/clock_checker.cc checkers/copy_checker.cc
           checkers/drain_checker.cc checkers/gate_checker.cc checkers/generation_checker.cc checkers/journal_checker.cc
           checkers/migration_checker.cc checkers/reboot_checker.cc checkers/survival_checker.cc
@@ -18,10 +19,14 @@ target_link_libraries(baton-simulate PRIVATE baton_simulator baton_allocator CLI
 
 baton_test(simulator_test SLOW
   SOURCES scenarios/allowance_test.cc scenarios/alone_test.cc scenarios/cap_usage_test.cc scenarios/crowded_link_test.cc
+          scenarios/default_deadline_test.cc scenarios/livelock_warning_test.cc
           scenarios/deadline_test.cc scenarios/journal_checker_test.cc scenarios/late_attempt_test.cc
-          scenarios/migration_checker_test.cc scenarios/pause_budget_test.cc scenarios/restore_test.cc
+          scenarios/lossy_pause_test.cc scenarios/migration_checker_test.cc scenarios/pause_budget_test.cc
+          scenarios/restore_test.cc
           scenarios/resume_test.cc scenarios/returning_hosts_test.cc scenarios/rollback_test.cc
+          scenarios/rollout_test.cc
           scenarios/shared_network_test.cc scenarios/simulator_test.cc scenarios/slow_devices_test.cc scenarios/stage.cc
+          scenarios/standby_test.cc
           scenarios/starvation_test.cc scenarios/starved_control_plane_test.cc scenarios/uneven_destinations_test.cc
   USES baton_simulator)
 string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)

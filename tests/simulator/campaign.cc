@@ -31,7 +31,7 @@ class Dealer {
       running_seed = next_seed_++;
       lock.unlock();
       const bool skipped = campaign_.store_mistakes > 0 && running_seed % kSeedsForEachMistake != 0;
-      TrialResult result = skipped ? TrialResult{} : run_trial(running_seed);
+      TrialResult result = skipped ? TrialResult{} : campaign_.trial(running_seed, {.ignored = campaign_.ignored});
       lock.lock();
       early_[running_seed] = std::move(result);
       while (!done() && !early_.empty() && early_.begin()->first == campaign_.first_seed + total_.seeds) {

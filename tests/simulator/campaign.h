@@ -12,7 +12,10 @@ struct Campaign {
   // Not 0: instead it runs only seeds with mistakes to the store, and ends after this many.
   uint64_t store_mistakes = 0;
   size_t most_failures = 10;
+  // See Tracing.
+  std::vector<std::string> ignored;
   unsigned threads = 1;
+  TrialResult (*trial)(uint64_t seed, Tracing tracing) = run_trial;
 };
 
 // It covers an unbroken range of seeds, and is the same however many threads there were.

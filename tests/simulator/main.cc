@@ -8,8 +8,9 @@
 namespace baton::simulator {
 namespace {
 
-int replay(uint64_t seed, bool messages) {
-  const TrialResult result = run_trial(seed, {.out = &std::cout, .messages = messages});
+int replay(const Campaign& campaign, uint64_t seed, bool messages) {
+  const TrialResult result =
+      campaign.trial(seed, {.out = &std::cout, .messages = messages, .ignored = campaign.ignored});
   std::cout << fmt::format("seed {}: {}; {} events, fingerprint {:016x}\n", seed,
                            result.violation.value_or("every promise held"), result.events, result.fingerprint);
   return result.violation ? 1 : 0;
@@ -40,13 +41,18 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--migrations", campaign.migrations, "Go on until this many migrations have met a fault");
   app.add_option("--store-mistakes", campaign.store_mistakes, "Instead, run this many of the seeds that lose records");
+  app.add_flag_callback(
+      "--rollouts", [&] { campaign.trial = baton::simulator::run_rollout_trial; },
+      "Run the trials of rollouts and policies. Give this to replay one, too");
   app.add_option("--first-seed", campaign.first_seed, "Seeds count up from this");
   app.add_option("--most-failures", campaign.most_failures, "Stop once this many seeds have failed");
+  app.add_option("--ignore", campaign.ignored, "Go on past findings of these kinds, to see what they lead to")
+      ->check(CLI::IsMember({"listing", "claims"}));
   app.add_option("--threads", campaign.threads, "The result does not depend on it");
   app.add_flag("--branches", branches, "List the branches that were reached, and how often");
   auto* replay = app.add_option("--replay", seed, "Run this one seed, and print what happens");
   app.add_flag("--messages", messages, "Print every message too")->needs(replay);
   CLI11_PARSE(app, argc, argv);
 
-  return seed ? baton::simulator::replay(*seed, messages) : baton::simulator::search(campaign, branches);
+  return seed ? baton::simulator::replay(campaign, *seed, messages) : baton::simulator::search(campaign, branches);
 }

@@ -18,6 +18,7 @@ struct Scenario {
     bool easy = false;
     // The mean gap between its client's writes; absent if it has no client.
     std::optional<Duration> write_every;
+    v1::VmPolicy policy;
   };
 
   // An idle one, with no devices.

@@ -18,5 +18,7 @@ TrialResult run_trial(uint64_t seed, Tracing tracing = {});
 // run_trial() plays the seeds that are multiples of this with mistakes to the store.
 inline constexpr uint64_t kSeedsForEachMistake = 10;
 TrialResult run_store_mistake_trial(uint64_t seed, Tracing tracing = {});
+// These have seeds of their own.
+TrialResult run_rollout_trial(uint64_t seed, Tracing tracing = {});
 
 }  // namespace baton::simulator

@@ -124,6 +124,30 @@ def test_each_mistake_in_resuming_is_caught_and_the_rare_steps_are_taken(search,
     assert result.failure == failure, result.output
 
 
+def test_a_repeated_chunk_lands_once(search):
+    result = search("repeats", cycles=False)
+    assert result.exhaustive_and_clean, result.output
+
+
+@pytest.mark.parametrize(
+    "switch, failure",
+    [
+        ("COUNT_EVERY_COPY", "counted_twice"),
+        ("CHECK_ONLY_AT_THE_HEADER", "overwrote"),
+        ("WRITE_OUTSIDE_THE_LOCK", "overwrote"),
+        ("WRITE_OUTSIDE_THE_LOCK ONLY_WATCH_VERIFYING NO_REVOKE", "landed_late"),
+        ("FORGET_AT_EACH_ROUND", "overwrote"),
+        ("ROUND_BEGINS_EARLY", "overwrote"),
+        ("FIRST_TO_BEGIN_WINS", "stuck"),
+        ("NEVER_REPEAT", "stuck"),
+        ("WITNESS", "reached"),
+    ],
+)
+def test_each_mistake_in_repeating_is_caught(search, switch, failure):
+    result = search("repeats", *switch.split(), cycles=False)
+    assert result.failure == failure, result.output
+
+
 # One search with all of these at once would not finish. Each mistake is tried within bounds that the rule passes.
 GENERATION_BOUNDS = {
     "one of each": "",

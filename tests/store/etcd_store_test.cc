@@ -116,6 +116,33 @@ TEST_F(EtcdStoreTest, AFollowerCatchesUpWithWritesOutsideItsPrefix) {
   catch_up(replica, client_.commit(put("elsewhere")).revision);
 }
 
+TEST_F(EtcdStoreTest, AFollowerWhoseThreadWasBusyNeedsNoTurnForEachRevision) {
+  constexpr size_t kRevisions = 200;
+  Replica replica;
+  client_.store.follow("", replica);
+  catch_up(replica, 1);
+  catch_up(replica, client_.commit(put("first")).revision);
+  Client other{cluster_.options()};
+  Revision last = 0;
+  for (size_t i = 0; i < kRevisions; ++i) last = other.commit(put("counter", std::to_string(i))).revision;
+
+  size_t turns = 0;
+  while (replica.caught_up < last) turns += client_.io.run_one();
+  EXPECT_LT(turns, kRevisions / 2);
+  EXPECT_EQ(replica.changes, kRevisions + 1);
+}
+
+TEST_F(EtcdStoreTest, AFollowerGetsAllOfMoreThanItsWatchReadsAhead) {
+  Replica replica;
+  client_.store.follow("", replica);
+  catch_up(replica, 1);
+  catch_up(replica, client_.commit(put("vm/0")).revision);
+  Client other{cluster_.options()};
+  other.fill(5000, std::string(600, 'v'));
+  catch_up(replica, other.commit({}).revision);
+  EXPECT_EQ(replica.values.size(), 5000);
+}
+
 TEST_F(EtcdStoreTest, AListingOfManyPagesIsWholeWhileWritesGoOn) {
   constexpr size_t kKeys = 25'000;
   client_.fill(kKeys);

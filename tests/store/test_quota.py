@@ -1,15 +1,14 @@
 """The alert on the store's size reads metrics that a real member serves."""
 
 import re
-import socket
 import urllib.request
 
 from support.cluster import REPOSITORY
+from reproductions.rig.ports import free_address
 
 
 def test_a_member_serves_the_metrics_that_the_alert_needs(cluster):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    address = free_address()
     cluster.restart("store-0", "--metrics", address, "--quota", "1GiB")
     cluster.run("host", "list", "--timeout", "2m")
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}/metrics") as page:

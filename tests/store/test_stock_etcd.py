@@ -5,22 +5,17 @@ import base64
 import contextlib
 import json
 import shutil
-import socket
 import subprocess
 import threading
 
 import pytest
 from support.cluster import SMALL, eventually
 from support.store import edit_command, logged, stop
+from reproductions.rig.ports import free_port
 
 PREFIX = "/teams/baton/"
 CONTROLLERS = ("controller-0", "controller-1")
 HOSTS = ("host-0", "host-1", "host-2")
-
-
-def free_ports(count):
-    with contextlib.ExitStack() as held:
-        return [held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
 
 
 class StockEtcd:
@@ -31,7 +26,7 @@ class StockEtcd:
         self.issue("ca")
         for name in ("server", "baton", "root"):
             self.issue(name, "-CA", "ca.crt", "-CAkey", "ca.key", "-addext", "subjectAltName=DNS:localhost")
-        ports = free_ports(6)
+        ports = [free_port() for _ in range(6)]
         self.addresses = [f"localhost:{port}" for port in ports[:3]]
         scheme = "http" if security == "plaintext" else "https"
         self.urls = [f"{scheme}://{address}" for address in self.addresses]

@@ -11,6 +11,7 @@ import contextlib
 import functools
 import json
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -87,6 +88,16 @@ class Steering:
         finally:
             self._history.record("marks", **payload)
 
+    async def note_congestion_control(self):
+        """That of each program's connections on every host, for as long as the run lasts."""
+        while True:
+            for host in self._fleet.plan.hosts:
+                with self._fleet.network.entered(host):
+                    shown = subprocess.check_output(["ss", "--tcp", "--info", "--processes", "--oneline"], text=True)
+                for program, algorithm in set(re.findall(r'users:\(\("([\w-]+).* (cubic|bbr) ', shown)):
+                    self._history.record("connection", program=program, algorithm=algorithm)
+            await asyncio.sleep(0.5)
+
     async def _hosts_have_joined(self):
         while len(await self._api.list("ListHosts", pb.ListHostsRequest())) < len(self._fleet.plan.hosts):
             await asyncio.sleep(0.05)
@@ -137,6 +148,7 @@ STEERINGS = {
     "declared-too-high": functools.partial(Steering.declare, factor=100),
     "declared-too-low": functools.partial(Steering.declare, factor=0.01),
     "capture": Steering.capture,
+    "congestion-control": Steering.note_congestion_control,
 }
 
 

@@ -319,6 +319,16 @@ def test_tenants_kept_compares_the_drain_with_the_time_just_before_it():
     assert Story().summary()["tenants_kept"] is None
 
 
+@pytest.mark.parametrize("received_bytes, counts", [(2600, False), (2690, True)])
+def test_a_run_counts_only_if_tenants_keep_their_share(received_bytes, counts):
+    story = with_tenants(Story())
+    for t, so_far in ((-5, 0), (-1, 0), (1, 2000), (2.5, received_bytes)):
+        story.add(f"tenants {t}", t, received_bytes=so_far)
+    assert story.summary()["violations"] == (
+        [] if counts else ["tenants: tenants kept 0.400 of their goodput, under 0.45"]
+    )
+
+
 @pytest.mark.parametrize(
     "asked, drain_s, floor_s",
     [(1.2, 4, 1.2), (2, 4, 2), (3, 2, 1)],
@@ -356,3 +366,56 @@ def test_the_reference_forgets_inputs_that_a_recovery_lost():
     audit = {"ev": "audit", **VM, "sequence": 2}
     events = [taken(1, "kept"), taken(2, "lost"), taken(3, "lost too"), recovery, taken(2, "new"), audit]
     assert list(reference.questions(events)) == [(recovery, ["kept"]), (audit, ["kept", "new"])]
+
+
+@pytest.mark.parametrize(
+    "node, kind, struck, healed, is_explained",
+    [
+        ("controller0", "kill", "store0", 25, True),
+        ("controller0", "kill", "store0", 15, False),
+        ("controller0", "clock_step", "store0", 25, False),
+        ("controller0", "kill", "new-1", 25, False),
+        ("new-1", "kill", "new-1", 25, True),
+        ("new-1", "kill", "store0", 25, False),
+    ],
+)
+def test_a_logged_error_needs_a_recent_fault_of_its_node_or_of_its_store(node, kind, struck, healed, is_explained):
+    summary = Story().fault(kind, [struck], 10, healed).add("logged_error", 30, node=node, message="oh").summary()
+    assert (summary["errors_logged"], len(summary["unexplained_errors"])) == (1, not is_explained)
+    assert summary["ok"]
+
+
+def test_a_host_that_is_called_unreachable_counts_as_sound_unless_a_fault_hit_that_host():
+    story = Story().fault("cut_off", ["new-1", "controller0"], 10, 25)
+    for host in ("new-0", "new-1"):
+        story.add(f"called_unreachable {host}", 20, host=host)
+    assert story.summary()["sound_hosts_called_unreachable"] == 1
+
+
+def real_guest():
+    return Story(backend="qemu", memory_mib=128)
+
+
+def restarting_on_its_source(story):
+    story.without("run").change("report", state="failed", reason="peer_lost").add("gave_up", 2.45, **VM, host="old-0")
+    story.change("drain_over", state="incomplete", blocked={"vm-0": "peer_lost"}).change("audit", host="old-0")
+    return story.run("again", 4, "old-0", "restart", epoch=2, step=20, digest="0")
+
+
+def of_promise_2(story):
+    return [violation for violation in story.summary()["violations"] if violation.startswith("promise 2")]
+
+
+def test_a_real_guest_may_restart_only_after_a_crash_of_a_host_that_may_have_had_it():
+    assert of_promise_2(restarting_on_its_source(real_guest()).fault("crash", ["new-0"], 2.46, 3)) == []
+    assert of_promise_2(restarting_on_its_source(real_guest()).fault("kill", ["new-0"], 2.46, 3))
+    assert of_promise_2(restarting_on_its_source(real_guest()).fault("crash", ["new-1"], 2.46, 3))
+    assert of_promise_2(restarting_on_its_source(real_guest()).without("gave_up").fault("crash", ["new-0"], 2.46, 3))
+    assert of_promise_2(restarting_on_its_source(Story()).fault("crash", ["new-0"], 2.46, 3))
+
+
+def test_a_real_guests_blackout_is_the_longest_wait_of_its_migration_and_no_connection_may_break():
+    story = real_guest().add("waited long ago", 0.9, **VM, t_call=0.1).add("waited", 2.55, **VM, t_call=2.41)
+    assert story.summary()["ok"] and story.summary()["blackout_ms"]["max"] == pytest.approx(140)
+    [violation] = story.add("connection_broken", 2.6, **VM).summary()["violations"]
+    assert violation.startswith("connections: ")

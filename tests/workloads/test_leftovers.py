@@ -33,7 +33,8 @@ def silent_vm():
 def test_silence_is_clean_only_if_the_vm_is_frozen_or_gone(silent_vm, tmp_path, monkeypatch, vm, faults, found):
     monkeypatch.setattr(leftovers, "_ANSWER_WITHIN_S", 0.1)
     source = SimpleNamespace(sessions=[silent_vm.pid], faults=collections.Counter(faults))
-    fleet = SimpleNamespace(nodes={"old": source}, paths=SimpleNamespace(run=tmp_path))
+    plan = SimpleNamespace(vms={vm: SimpleNamespace(is_real_guest=False)})
+    fleet = SimpleNamespace(plan=plan, nodes={"old": source}, paths=SimpleNamespace(run=tmp_path))
     tracker = SimpleNamespace(catch_up=lambda: None, attempts_of={vm: []})
     migration = SimpleNamespace(name="m1", vm=vm, source="old", destination="")
     assert asyncio.run(leftovers.find(fleet, tracker, None, migration)) == found

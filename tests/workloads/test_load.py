@@ -33,9 +33,11 @@ def test_every_workload_in_the_repository_is_valid(path):
         ("network.tenant_share=1", "network.tenant_share"),
         ("network.loss=1", "network.loss"),
         ("network.tenant_cc=vegas", "network.tenant_cc"),
-        ("vms.0.backend=qemu", "vms.0.backend"),
+        ("vms.0.backend=xen", "vms.0.backend"),
+        ("vms.0.backend=qemu", "vms.0.memory_mib"),
         ("vms.0.devices.0.stop_ms=-30", "vms.0.devices.0.stop_ms"),
-        ("actions=[{rollout='old'}]", "actions.0.rollout"),
+        ("actions=[{rollout='nowhere'}]", "actions.0.rollout"),
+        ("actions=[{rollout='old', max_out=0}]", "actions.0.max_out"),
         ("hosts=[]", "hosts"),
         ("hosts=[{count=2}]", "hosts.0.group"),
         ("hosts.new.group=old", "hosts.1.group"),
@@ -156,3 +158,11 @@ def test_the_seed_alone_decides_the_plan_and_every_guest_has_its_own():
 
     assert specs(1) == specs(1)
     assert len({spec.behaviour.seed for spec in specs(1) + specs(2)}) == 10
+
+
+@pytest.mark.parametrize(
+    "fault", ["kind='crash', racks=1", "kind='cut_peer', target='old', racks=1", "kind='crash', target='old', racks=2"]
+)
+def test_a_fault_by_racks_needs_whole_hosts_of_a_group_that_has_so_many_racks(fault):
+    with pytest.raises(CannotRun, match="faults.0.racks"):
+        smoke(f"faults=[{{{fault}}}]")

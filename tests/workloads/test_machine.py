@@ -168,6 +168,15 @@ def test_a_rack_shares_its_uplink_but_not_for_traffic_inside_it(isolated):
 
 
 @needs_root
+def test_a_burst_waits_in_the_senders_own_interface_but_overflows_a_switchs_short_queue(isolated):
+    def arrivals(link_mbit, **network):
+        return isolated(lambda _: len(datagrams_that_arrive(fabric(link_mbit, **network), "a-0", "b-0", 500)))
+
+    assert arrivals(3, queue_ms=10) == 500
+    assert arrivals(0, queue_ms=10, rack_uplink_mbit=3) < 400
+
+
+@needs_root
 def test_tenants_use_their_share_of_an_uplink_both_ways(isolated):
     def measure(_):
         network = fabric(0, rack_uplink_mbit=100, tenant_share=0.3)

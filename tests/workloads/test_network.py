@@ -1,4 +1,4 @@
-"""Drains on a network with delay: beside tenants, under caps, with wrong declarations, and with DSCP marks."""
+"""Drains on a network with delay: beside tenants, under caps, and with wrong declarations, DSCP marks or a stock kernel."""
 
 import os
 import subprocess
@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import PROGRAMS
-from support.workloads import events_in, finish, needs_root, start_workload, summary_in
+from support.workloads import events_in, finish_whatever_tenants_kept, needs_root, start_workload, summary_in
 from workload import REPOSITORY
 
 HERE = Path(__file__).parent
@@ -20,7 +20,7 @@ def steer(out, steering, *settings, **variables):
     """Every promise must hold. Returns the history."""
     command = [sys.executable, HERE / "steered_run.py", out, steering, *settings]
     environment = {**os.environ, "BATON_BIN": str(PROGRAMS), "PYTHONPATH": str(REPOSITORY / "tools"), **variables}
-    finish(subprocess.Popen(command, env=environment, text=True, stderr=subprocess.PIPE))
+    finish_whatever_tenants_kept(subprocess.Popen(command, env=environment, text=True, stderr=subprocess.PIPE), out)
     return events_in(out)
 
 
@@ -30,7 +30,7 @@ def only(kind, events):
 
 def test_a_drain_with_delay_and_tenants_keeps_every_promise_and_moves_every_vm(tmp_path):
     settings = [f"vms.0.count={FEW_VMS}", "network.tenant_flows=1", "controllers=1", "actions.0.at_s=3"]
-    finish(start_workload(HERE / "capped.toml", tmp_path, "--set", *settings))
+    finish_whatever_tenants_kept(start_workload(HERE / "capped.toml", tmp_path, "--set", *settings), tmp_path)
     summary = summary_in(tmp_path)
     assert summary["completed"] == FEW_VMS and summary["tenants_kept"] > 0
 
@@ -60,3 +60,15 @@ def test_control_frames_and_the_state_of_running_and_paused_vms_each_carry_their
     [marks] = only("marks", steer(tmp_path, "capture", *settings, BATON_HOST_FLAGS=flags))
     assert set(marks["out"]) == {"48", "34", "8"} and set(marks["in"]) == {"48"}
     assert marks["out"]["8"] > 10 * marks["out"]["34"] and marks["out"]["34"] > 128 << 10
+
+
+def test_on_a_stock_kernel_agents_have_only_cubic_and_tenants_keep_bbr(tmp_path):
+    settings = [
+        f"vms.0.count={FEW_VMS}",
+        "network.stock_kernel=true",
+        "network.tenant_flows=1",
+        "network.tenant_cc=bbr",
+    ]
+    connections = only("connection", steer(tmp_path, "congestion-control", *settings))
+    assert {each["algorithm"] for each in connections if each["program"] == "baton-host"} == {"cubic"}
+    assert "bbr" in {each["algorithm"] for each in connections if each["program"] != "baton-host"}

@@ -4,14 +4,14 @@ import asyncio
 import functools
 import os
 
-from workload import history, launch
+from workload import history
 from workload.clients import capacities
 from workload.clients.api import Api
 from workload.clock import Clock
 from workload.faults.schedule import Faults
 from workload.fleet import Fleet, Paths
 from workload.load import from_document
-from workload.machine import linux, sandbox
+from workload.machine import emulators, linux, sandbox
 from workload.machine.network import Fabric, Loopback
 from workload.machine.worker import Worker
 from workload.observers.tracker import Tracker
@@ -37,13 +37,13 @@ def run(document, seconds, programs, out, isolated):
         fleet.make_certificates()
         linux.run_tool(programs / "baton", "certs", "--dir", paths.certificates, "--role", "operator", "colleague")
         fleet.add(plan.nodes)
-        emulators = launch.start_emulators(fleet.network, plan, paths) if isolated else []
+        emulating = emulators.start(fleet.network, plan, paths.programs, paths.history) if isolated else []
 
         async def execute():
             await _Rig(fleet, document).execute(seconds)  # gRPC's channels must be made inside the loop.
 
         asyncio.run(execute())
-        launch.stop_emulators(emulators)
+        emulators.stop(emulating)
         events = history.read(paths.history)
         reference.add_expected(events, programs)
         history.write(out / "record.jsonl", events)

@@ -2,7 +2,6 @@
 
 import argparse
 import functools
-import os
 import random
 import subprocess
 import sys
@@ -13,18 +12,20 @@ from pathlib import Path
 from workload import REPOSITORY, CannotRun
 
 from . import cases, schedule, verdicts
-from .contenders import Baton, Qemu
-from .figures import TITLES, show
+from .contenders import PLAIN_TCP, THIS_TREE, Baton, PlainTcp, Qemu, Waves, cores_for
 from .results import Results
+from .roofline import Roofline
 
 # A virtual machine may hand free memory back to its host after a few seconds, and then touches it ten times slower.
 # Without a rest, a contender would be fast or slow according to how much the last one had just freed.
 REST_S = 10
+_CONTENDERS = ("baton", "baseline", *PLAIN_TCP, "waves", "qemu", "roofline")
 _EXAMPLES = """examples:
-  scripts/bench network --against d48674e              the table of real networks, in turn with an older commit
-  scripts/bench rtt-5 'cubic-*' --runs 1 --no-save     some of its rows, once each, only printed
-  scripts/bench random --draws 40 --jobs 8 --no-save   40 random networks, several at a time
-  scripts/bench random-4711 --no-save                  one of them again"""
+  scripts/bench network --against d65fec1                 real networks, in turn with an older commit and plain TCP
+  scripts/bench rtt-20 '*-stock' --runs 1 --no-save       some of those rows, once each, only printed
+  scripts/bench few-spares --only baton cubic --no-save   only some contenders
+  scripts/bench random --draws 40 --jobs 8 --no-save      40 random networks, several at a time
+  scripts/bench random-4711 --no-save                     one of them again"""
 
 
 def parse_arguments():
@@ -40,6 +41,7 @@ def parse_arguments():
     add("--runs", type=int, default=3, help="of each case that is not random; 0 only redraws (default: 3)")
     add("--draws", type=int, default=200, help="how many networks `random` draws (default: 200)")
     add("--against", metavar="COMMIT", help="also run the programs of that commit, tree or folder, in turn")
+    add("--only", nargs="+", choices=_CONTENDERS, default=_CONTENDERS, help="default: all that can run a case")
     add("--first-seed", type=int, default=random.randrange(100, 1_000_000), help="default: a new one")
     add("--jobs", type=int, default=1, help=f"runs at a time; each {schedule.STATE_GIB_FOR_ONE_JOB} GiB of VMs is one")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="for every case; implies --no-save")
@@ -50,6 +52,8 @@ def parse_arguments():
     arguments.parts = arguments.parts or [*cases.PARTS, "random"]
     if arguments.jobs < 1:
         parser.error("--jobs must be at least 1")
+    if arguments.only != _CONTENDERS and "baseline" in arguments.only and not arguments.against:
+        parser.error("--only baseline needs --against")
     if unknown := [part for part in arguments.parts if part != "random" and not cases.named(part)]:
         parser.error(f"there is no part or case {unknown[0]}; see --list")
     return arguments
@@ -65,9 +69,20 @@ def chosen_cases(arguments):
     return list(chosen.values())
 
 
-def measure(chosen, arguments, results):
+def chosen_contenders(arguments):
+    this_tree = Baton.this_tree()
+    contenders = [this_tree] if "baton" in arguments.only else []
+    if arguments.against and "baseline" in arguments.only:
+        contenders.append(Baton.at_commit(arguments.against))
+        this_tree.share_instruments(contenders[-1])
+    contenders += [PlainTcp(algorithm, this_tree) for algorithm in PLAIN_TCP if algorithm in arguments.only]
+    contenders += [Roofline(this_tree)] if "roofline" in arguments.only else []
+    contenders += [Waves(this_tree)] if "waves" in arguments.only else []
+    return contenders + [Qemu(channels) for channels in cases.QEMU_CHANNELS if "qemu" in arguments.only]
+
+
+def measure(chosen, contenders, arguments, results):
     """Replaces the cases' earlier runs. Taking turns shares a machine's moods out evenly."""
-    batons = [Baton.this_tree(), *([Baton.at_commit(arguments.against)] if arguments.against else [])]
     recording = threading.Lock()
     replaced = set()
 
@@ -78,34 +93,36 @@ def measure(chosen, arguments, results):
             if (case.name, contender.name) not in replaced:
                 replaced.add((case.name, contender.name))
                 results.forget(case, contender)
-            results.add(case, contender, seed, len(os.sched_getaffinity(0)), summary)
-            print(f"{case.name}, {contender.name}, seed {seed}: {describe(summary)}", flush=True)
-            counted.append(summary["ok"])
+            results.add(case, contender, seed, len(cores_for(case)), summary)
+            print(f"{case.name} {contender.name} seed {seed}: {verdicts.describe(summary)}", flush=True)
 
-    runs, counted = [], []
+    def run_in_turn(case, seed):
+        for contender in contenders:
+            if contender.can_run(case) and is_wanted(case, contender, results):
+                run(case, contender, seed)
+
+    runs = []
     for case in chosen:
-        qemus = [Qemu(channels) for channels in cases.QEMU_CHANNELS] if case is cases.ONE_VM else []
         new_seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
         for seed in new_seeds if case.seed is None else [case.seed]:
-            runs += [(case, functools.partial(run, case, contender, seed)) for contender in batons + qemus]
+            runs.append((case, functools.partial(run_in_turn, case, seed)))
     schedule.run_all(runs, arguments.jobs)
-    return all(counted)
 
 
-def describe(summary):
-    figures = {name: summary.get(name) for name in ("drain_s", "drain_over_floor", "tenants_kept", "cpu_s_per_gib")}
-    figures["pause_ms.max"] = (summary.get("pause_ms") or {}).get("max")
-    words = [f"{TITLES[name]}: {show(value)}" for name, value in figures.items() if value is not None]
-    return "; ".join(words if summary["ok"] else [*words, f"DOES NOT COUNT: {summary['violations'][0][:200]}"])
+def is_wanted(case, contender, results):
+    """Plain TCP is spared a random network on which Baton has met the target."""
+    if case.seed is None or contender.name not in PLAIN_TCP.values():
+        return True
+    ours = results.runs(case, THIS_TREE)
+    return not ours or verdicts.ratio(ours[0]) > cases.DRAW_OVER_FLOOR
 
 
 def print_verdicts(chosen, results):
-    if with_targets := [case for case in chosen if case.seed is None and case.at_most]:
-        print("\nThe worst run, and in brackets the target:")
-        print(verdicts.as_text(verdicts.target_rows(results, with_targets)))
     if any(case.seed is not None for case in chosen):
         for sentence, worst in verdicts.draw_summaries(results):
             print(f"\n{sentence} The worst:\n{verdicts.as_text(worst)}")
+    if named := [case for case in chosen if case.seed is None]:
+        print(f"\n{verdicts.LEGEND}\n{verdicts.as_text(verdicts.short_rows(results, named), gap=' ')}")
 
 
 def main():
@@ -115,18 +132,17 @@ def main():
         print(verdicts.as_text([case.name, case.description] for case in chosen))
         return 0
     results = Results(None if arguments.no_save else arguments.out / "results" / "runs.jsonl")
-    all_count = True
     if arguments.runs:
         if "random" in arguments.parts:
             results.forget_all_named(cases.DRAW_PREFIX)
-        all_count = measure(chosen, arguments, results)
-    print_verdicts(chosen, results)
+        measure(chosen, chosen_contenders(arguments), arguments, results)
     if not arguments.no_save:
         from . import report  # Only now, since Matplotlib takes a second to load.
 
         report.write(results, arguments.out)
         print(f"Wrote {arguments.out / 'results.md'}")
-    return 0 if all_count else 1
+    print_verdicts(chosen, results)
+    return 0 if not arguments.runs or all(run["ok"] for case in chosen for run in results.runs(case, THIS_TREE)) else 1
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """What is measured, and the targets."""
 
+import dataclasses
 import fnmatch
 import json
 import re
@@ -9,13 +10,14 @@ from dataclasses import dataclass, field
 from workload import REPOSITORY
 from workload.load import apply_override, from_document
 from workload.plan import Plan
+from workload.schema import LEAST_TENANTS_KEPT
 
 from . import draws
 
 QEMU_CHANNELS = (4, 8, 16)
 DRAW_PREFIX = "random-"
 DRAW_OVER_FLOOR = 2
-_DEFAULT_PAUSE_BUDGET_MS = 300
+_KILLED_AT_S = {"source": 5, "destination": 6, "planner": 7}
 
 
 @dataclass(frozen=True)
@@ -27,20 +29,29 @@ class Case:
     # Ceilings for figures of summary.json, named by their dotted path. The worst run must meet them.
     at_most: dict = field(default_factory=dict)
     at_least: dict = field(default_factory=dict)
+    # It is confined to this many, if not 0.
+    cores: int = 0
     # Only a random case has these. Its settings are a whole workload, and it is run once, with this seed.
     seed: int | None = None
     about: str = ""
 
     @property
     def description(self):
-        return self.about or " ".join([f"{self.workload}.toml", *self._overrides()])[:100]
+        cores = f" on {self.cores} cores" if self.cores else ""
+        return self.about or " ".join([f"{self.workload}.toml", *self._overrides()])[:100] + cores
 
     def as_toml(self):
         """The workload file of this case, with its settings applied."""
         return "".join(f"{key} = {_to_toml(value)}\n" for key, value in self._document().items())
 
+    def plan(self):
+        return Plan(from_document(self._document()))
+
     def state_gib(self):
-        return sum(vm.nonzero_bytes for vm in Plan(from_document(self._document())).real_vms) / (1 << 30)
+        return sum(vm.nonzero_bytes for vm in self.plan().real_vms) / (1 << 30)
+
+    def varied(self, name, settings, **changes):
+        return dataclasses.replace(self, name=name, settings=self.settings | settings, **changes)
 
     def _overrides(self):
         return [f"{key}={_to_toml(value)}" for key, value in self.settings.items()]
@@ -71,7 +82,15 @@ def _target(workload, at_most, **more):
 def _with_faults():
     """drain-2000 under the faults of faults.toml, whose hosts `b` are called `new` here."""
     faults = [fault | {"target": "new"} if fault["target"] == "b" else fault for fault in _read("faults")["faults"]]
-    return Case("drain-2000-faults", "drain-2000", {"faults": faults}, at_most={"pause_without_fault_ms.max": 300})
+    at_most = {"drain_over_floor": 1.35, "pause_without_fault_ms.max": 300}
+    return Case("drain-2000-faults", "drain-2000", {"faults": faults}, at_most)
+
+
+def _with_kills(case):
+    """A source, a destination and the planner are each killed while every migration is still under way."""
+    faults = [{"kind": "kill", "target": target, "at_s": at_s} for target, at_s in _KILLED_AT_S.items()]
+    at_most = {"drain_over_floor": 1.25, "pause_without_fault_ms.p99": 60}
+    return case.varied("drain-2000-kills", {"faults": faults}, at_most=at_most, at_least={"faults": len(faults)})
 
 
 def with_migrations(count):
@@ -94,20 +113,23 @@ def with_devices(count):
     return Case(f"devices-{count}", "drain", {"vms.0.devices.0": devices | scaled | {"count": count, "regrow": regrow}})
 
 
-def _on_network(name, over_floor, pause_p99_ms, workload="real-network", tenants_kept=None, **network):
-    """Without a target for the p99, every pause must be within the budget."""
-    pause = {"pause_ms.p99": pause_p99_ms} if pause_p99_ms else {"pause_ms.max": _DEFAULT_PAUSE_BUDGET_MS}
-    settings = {f"network.{key}": value for key, value in network.items()}
-    at_least = {"tenants_kept": tenants_kept} if tenants_kept else {}
-    return Case(name, workload, settings, {"drain_over_floor": over_floor, **pause}, at_least)
+def _at_most(over_floor, pause_p99_ms=None, **more):
+    """Without a target for the p99, pauses need only fit their budget, as in any run that counts."""
+    return {"drain_over_floor": over_floor, **({"pause_ms.p99": pause_p99_ms} if pause_p99_ms else {}), **more}
 
 
-def _beside_tenants(suffix, over_floor, **more):
-    return [
-        _on_network(f"{algorithm}-{flows}{suffix}", over_floor, 170, tenant_flows=flows, tenant_cc=algorithm, **more)
-        for algorithm in ("cubic", "bbr")
-        for flows in (1, 4)
-    ]
+def _network(**keys):
+    return {f"network.{key}": value for key, value in keys.items()}
+
+
+def _on_stock_kernel(case, **changes):
+    return case.varied(f"{case.name}-stock", _network(stock_kernel=True), **changes)
+
+
+def _public_drains():
+    """Every file of workloads/ that has a drain."""
+    names = sorted(path.stem for path in (REPOSITORY / "workloads").glob("*.toml"))
+    return [name for name in names if any("drain" in action for action in _read(name)["actions"])]
 
 
 def drawn(seed):
@@ -130,39 +152,84 @@ DRAIN_2000 = _target(
     {"drain_over_floor": 1.13, "pause_ms.p99": 50, "sent_over_state": 1.25, "peak_rss_mib.agent": 128},
     at_least={"peak_at_once": 2000},
 )
-_WITHOUT_DELAY = [
-    DRAIN_2000,
-    _target("drain", {"drain_over_floor": 1.13, "pause_ms.p99": 50}),
-    _target("deep-queues", {"drain_over_floor": 1.13, "pause_ms.p99": 50, "pause_ms.max": 300}),
-]
+_DEEP_QUEUES = _target("deep-queues", _at_most(1.12, 60))
 TARGETS = [
-    *_WITHOUT_DELAY,
+    DRAIN_2000,
+    _target("drain", _at_most(1.13, 50)),
+    _DEEP_QUEUES,
     _target("giant", {"drain_over_floor": 1.5, "pause_ms.max": 100, "peak_rss_mib.agent": 512}),
 ]
 
-NETWORK = [
-    _on_network("drain-2000-2ms", 1.15, 50, "drain-2000", rtt_ms=2, jitter_ms=0.5),
-    _on_network("real-network", 1.15, 40),
-    _on_network("rtt-5", 1.2, 50, rtt_ms=5, jitter_ms=1),
-    _on_network("rtt-20", 1.25, 100, rtt_ms=20, jitter_ms=2),
-    _on_network("loss", 1.25, 100, loss=0.001),
-    *_beside_tenants("", 1.4, tenants_kept=0.25),
-    *_beside_tenants("-declared", 1.25, tenants_kept=0.4, declared=True),
-    *(
-        _on_network(f"{shape}-2ms", 1.25, None, f"shapes/{shape}", rtt_ms=2)
-        for shape in ("heavy-stops", "busy-guests", "mixed-destinations")
-    ),
-    *_WITHOUT_DELAY,
+_MAIN_NUMBER = Case(
+    "drain-2000-2ms", "drain-2000", _network(rtt_ms=2, jitter_ms=0.5), _at_most(1.12, 40) | {"api_ms.p99": 200}
+)
+_SHORT_QUEUES = _target("short-queues", _at_most(1.1, 120, attempts_lost=0))
+_FEW_SPARES = _target("few-spares", _at_most(1.15, 120, attempts_lost=0))
+_BESIDE_TENANTS = [
+    Case(name, workload, settings, _at_most(over_floor, 130), {"tenants_kept": LEAST_TENANTS_KEPT})
+    for name, workload, settings, over_floor in (
+        ("busy-links", "busy-links", {}, 1.2),
+        ("cubic-4", "real-network", _network(tenant_flows=4, tenant_cc="cubic"), 1.3),
+        ("bbr-4", "real-network", _network(tenant_flows=4, tenant_cc="bbr"), 1.3),
+    )
 ]
+_ALL_AT_ONCE = {"actions.0.parallel": _read("few-spares")["vms"][0]["count"], "actions.0.at_once": True}
+# In order of importance.
+NETWORK = [
+    _MAIN_NUMBER,
+    Case("drain-500-5-cores", "drain-500", at_most=_at_most(1.25, 50), cores=5),
+    _SHORT_QUEUES,
+    _FEW_SPARES,
+    *(_on_stock_kernel(case, at_most={"attempts_lost": 0}) for case in (_SHORT_QUEUES, _FEW_SPARES)),
+    *_BESIDE_TENANTS,
+    _target("real-network", _at_most(1.08, 30)),
+    Case("rtt-20", "real-network", _network(rtt_ms=20, jitter_ms=2), _at_most(1.15, 100)),
+    _with_kills(_MAIN_NUMBER),
+    _DEEP_QUEUES,
+    WITH_FAULTS,
+    _target("slow-devices", _at_most(1.5)),
+    _target("flaky-links", _at_most(1.4)),
+    _FEW_SPARES.varied("few-spares-at-once", _ALL_AT_ONCE, at_most=_at_most(1.3)),
+    *(
+        Case(f"{shape}-2ms", f"shapes/{shape}", _network(rtt_ms=2), _at_most(1.3))
+        for shape in ("mixed-destinations", "busy-guests", "heavy-stops")
+    ),
+    _target("fast-rack", _at_most(1.25, cpu_s_per_gib=1.8)),
+    Case("giant-100g", "giant", {"hosts.old.link_mbit": 100_000, "hosts.new.link_mbit": 100_000}, _at_most(1.35)),
+]
+STOCK = [_on_stock_kernel(case, at_most={}) for case in (_MAIN_NUMBER, *_BESIDE_TENANTS)]
+DECLARED = [case.varied(f"{case.name}-declared", _network(declared=True)) for case in _BESIDE_TENANTS]
+# The targets are for a current OpenSSL and warm memory. Where they are rates, these are the times that they come to.
+FAST_HOSTS = [
+    _target("fast-host", _at_most(1.35, cpu_s_per_gib=2.2) | {"pause_ms.max": 15}),
+    _target("big-devices", _at_most(100 / 70)),
+    _target("big-memory", {"drain_s": 0.5, "cpu_s_per_gib": 1.2}),
+    _target("idle-pause", {"pause_ms.p50": 3.5}),
+    _target("phases", {"guest_lost_ms.max": 300}),
+]
+_REAL_GUESTS = _target("real-guests", _at_most(1.2, 40) | {"blackout_ms.p99": 100})
+_NAMED = {case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS)}
+PUBLIC = [_NAMED.get(name) or Case(name, name) for name in _public_drains()]
 
 _FEWER_MIGRATIONS = {count: with_migrations(count) for count in (20, 200)}
 BY_MIGRATIONS = _FEWER_MIGRATIONS | {2000: DRAIN_2000}
 BY_DEVICES = {count: with_devices(count) for count in (1, 2, 4, 8, 16)}
 
-PARTS = {case.name: [case] for case in TARGETS} | {
+ROLLOUTS = [
+    _target("rollout", {"rollout_over_floor": 1.3, "moves_per_vm": 1.15}),
+    _target(
+        "rollout-fleet",
+        {"rollout_over_floor": 1.3, "moves_per_vm": 1.1, "api_ms.p99": 100, "peak_rss_mib.controller": 4096},
+    ),
+]
+
+PARTS = {
     "network": NETWORK,
-    "one-vm": [ONE_VM],
-    "faults": [WITH_FAULTS],
+    "stock": STOCK,
+    "declared": DECLARED,
+    "fast-hosts": [*FAST_HOSTS, ONE_VM],
+    "public": PUBLIC,
     "migrations": list(_FEWER_MIGRATIONS.values()),
     "devices": list(BY_DEVICES.values()),
+    "rollouts": ROLLOUTS,
 }

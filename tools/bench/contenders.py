@@ -8,12 +8,17 @@ import sys
 import tempfile
 from pathlib import Path
 
-from workload import REPOSITORY
+from workload import REPOSITORY, plain_tcp
+from workload.machine import instruments
+
+from .cases import ONE_VM, ROLLOUTS
 
 WORK = REPOSITORY / "build" / "bench"
 THIS_TREE = "Baton"
 OTHER_COMMIT = "Baseline"
 QEMU = "QEMU"
+WAVES = "Script of waves"
+PLAIN_TCP = {"cubic": "Cubic", "bbr": "BBR"}
 
 
 def _output(*command, **options):
@@ -38,18 +43,35 @@ def _private_copy(programs):
     return copy
 
 
+def _run_workload(case, contender, seed, overrides, programs, *flags):
+    """Leaves the workload file, the records and the logs in build/bench/runs."""
+    out = WORK / "runs" / f"{case.name}-{contender.name}-{seed}"
+    shutil.rmtree(out, ignore_errors=True)
+    out.mkdir(parents=True)
+    (out / "workload.toml").write_text(case.as_toml())
+    command = ["taskset", "-c", ",".join(map(str, cores_for(case))), REPOSITORY / "scripts" / "workload"]
+    command += [out / "workload.toml", "--seed", str(seed), "--out", out, *flags]
+    for override in overrides:
+        command += ["--set", override]
+    status = subprocess.run(command, stdout=subprocess.DEVNULL, env=os.environ | {"BATON_BIN": programs}).returncode
+    if status not in (0, 1) or not (out / "summary.json").exists():
+        return {"ok": False, "violations": [f"scripts/workload exited {status} with no summary"]}
+    summary = json.loads((out / "summary.json").read_text())
+    return summary | {"violations": summary["violations"][:3]}
+
+
+def cores_for(case):
+    return sorted(os.sched_getaffinity(0))[: case.cores or None]
+
+
 class Baton:
     """Any commit's programs, under this tree's runner, so that all are judged alike."""
 
     def __init__(self, name, version, programs):
         self.name = name
         self.version = version
-        self._programs = _private_copy(programs)
-        self._takes_capacities = "--uplink-rate" in _output(
-            programs / "baton", "rack", "set", "--help", stderr=subprocess.DEVNULL
-        )
-        if not self._takes_capacities:
-            print(f"{name} ({version}) cannot be told capacities, so it runs every case with declared = false.")
+        self._copy = _private_copy(programs)
+        self.programs = Path(self._copy.name)
 
     @classmethod
     def this_tree(cls):
@@ -75,21 +97,49 @@ class Baton:
             archive.unlink()
         return cls(OTHER_COMMIT, commit, _built(tree))
 
+    def share_instruments(self, other):
+        """Gives the other Baton this one's emulators, so that both meet the same network."""
+        for name in (instruments.DELAY, instruments.STOCK_KERNEL):
+            if (self.programs / name).exists():
+                shutil.copy2(self.programs / name, other.programs)
+
+    def can_run(self, _case):
+        return True
+
     def run(self, case, seed, overrides):
-        """Leaves the workload file, the records and the logs in build/bench/runs."""
-        out = WORK / "runs" / f"{case.name}-{self.name}-{seed}"
-        shutil.rmtree(out, ignore_errors=True)
-        out.mkdir(parents=True)
-        (out / "workload.toml").write_text(case.as_toml())
-        command = [REPOSITORY / "scripts" / "workload", out / "workload.toml", "--seed", str(seed), "--out", out]
-        for override in [*overrides, *([] if self._takes_capacities else ["network.declared=false"])]:
-            command += ["--set", override]
-        environment = os.environ | {"BATON_BIN": self._programs.name}
-        status = subprocess.run(command, stdout=subprocess.DEVNULL, env=environment).returncode
-        if status not in (0, 1) or not (out / "summary.json").exists():
-            return {"ok": False, "violations": [f"scripts/workload exited {status} with no summary"]}
-        summary = json.loads((out / "summary.json").read_text())
-        return summary | {"violations": summary["violations"][:3]}
+        return _run_workload(case, self, seed, overrides, self.programs)
+
+
+class PlainTcp:
+    """Only the case's bytes, over the network that this tree's runner emulates."""
+
+    def __init__(self, algorithm, this_tree):
+        self.name = PLAIN_TCP[algorithm]
+        self.version = f"Linux {os.uname().release}"
+        self._algorithm = algorithm
+        self._this_tree = this_tree
+
+    def can_run(self, case):
+        return not plain_tcp.obstacle(case.plan(), self._algorithm)
+
+    def run(self, case, seed, overrides):
+        return _run_workload(case, self, seed, overrides, self._this_tree.programs, "--plain-tcp", self._algorithm)
+
+
+class Waves:
+    """A script that drains as many hosts at a time as the rollout's window holds, with this tree's programs."""
+
+    name = WAVES
+
+    def __init__(self, this_tree):
+        self.version = this_tree.version
+        self._this_tree = this_tree
+
+    def can_run(self, case):
+        return case is ROLLOUTS[0]
+
+    def run(self, case, seed, overrides):
+        return _run_workload(case, self, seed, [*overrides, "actions.0.waves=true"], self._this_tree.programs)
 
 
 class Qemu:
@@ -99,8 +149,14 @@ class Qemu:
 
     def __init__(self, channels):
         self.name = f"{QEMU}, {channels} channels"
-        self.version = _output("qemu-system-x86_64", "--version").split()[3]
         self._channels = channels
+
+    @property
+    def version(self):
+        return _output("qemu-system-x86_64", "--version").split()[3]
+
+    def can_run(self, case):
+        return case.workload == ONE_VM.workload
 
     def run(self, _case, _seed, _overrides):
         script = REPOSITORY / "tools" / "qemu" / "qemu_peer.py"

@@ -25,7 +25,7 @@ def draw(seed):
     chance = random.Random(seed)
     bottleneck = chance.choice(BOTTLENECKS)
     hosts, uplink_mbit = _fleet(chance, bottleneck)
-    network = _network(chance) | {"rack_uplink_mbit": uplink_mbit}
+    network = _network(chance, uplink_mbit)
     sources = [group for group in hosts if group["group"].startswith("old")]
     document = {
         "name": f"random-{seed}",
@@ -48,14 +48,17 @@ def _mbit(value):
     return round(min(max(value, SLOWEST_MBIT), FASTEST_MBIT))
 
 
-def _network(chance):
+def _network(chance, uplink_mbit):
+    """Tenants' flows fill the drain's own bottleneck: the sources' links, their uplink, or the receivers' links."""
     rtt_ms = 0 if chance.random() < 0.1 else round(_log_uniform(chance, 0.3, 20), 1)
     return {
-        "queue_ms": round(_log_uniform(chance, 1, 200), 1),
+        "queue_ms": round(_log_uniform(chance, 0.5, 200), 1),
+        "rack_uplink_mbit": uplink_mbit,
         "rtt_ms": rtt_ms,
         "jitter_ms": round(rtt_ms * chance.uniform(0, 0.25), 2),
         "loss": chance.choice([0, 0, round(_log_uniform(chance, 1e-4, 1e-3), 5)]),
-        "tenant_flows": chance.choice([0, 0, 0, 0, 1, 2, 3, 4]),
+        "tenant_flows": chance.choice([0, chance.randint(1, 6)]),
+        "tenant_share": chance.choice([0, 0, round(chance.uniform(0.1, 0.4), 2)]) if uplink_mbit else 0,
         "tenant_cc": chance.choice(["cubic", "bbr"]),
         "declared": chance.random() < 0.5,
     }
@@ -102,7 +105,8 @@ def _pause_budget_ms(network):
 def _slowest_path_mib_s(document):
     """What one migration can count on, if it is alone."""
     network = document["network"]
-    mbit = min(network["rack_uplink_mbit"] or math.inf, *(group["link_mbit"] for group in document["hosts"]))
+    uplink_mbit = network["rack_uplink_mbit"] * (1 - network["tenant_share"])
+    mbit = min(uplink_mbit or math.inf, *(group["link_mbit"] for group in document["hosts"]))
     return bytes_per_s(mbit) / MIB / (2 if network["tenant_flows"] else 1)
 
 
@@ -182,6 +186,7 @@ def _describe(document, bottleneck):
         f"rtt {network['rtt_ms']}+{network['jitter_ms']} ms",
         network["loss"] and f"loss {network['loss']:.3%}",
         network["tenant_flows"] and f"{network['tenant_flows']} {network['tenant_cc']}",
+        network["tenant_share"] and f"tenant share {network['tenant_share']}",
         network["declared"] and "declared",
         " + ".join(f"{group['count']} {group['group'].partition('-')[0]}" for group in document["vms"]) + " VMs",
     ]

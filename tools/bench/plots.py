@@ -6,7 +6,7 @@ import matplotlib
 from matplotlib.figure import Figure
 
 from .cases import ONE_VM, TARGETS
-from .contenders import OTHER_COMMIT, THIS_TREE
+from .contenders import OTHER_COMMIT, PLAIN_TCP, THIS_TREE
 from .figures import AGAINST_QEMU, COSTS, TITLES
 
 _COLOURS = {THIS_TREE: "#1f6feb", OTHER_COMMIT: "#9aa4b2"}
@@ -48,7 +48,7 @@ def targets(results):
 
 def against_qemu(results):
     figure, panels = _panels(len(AGAINST_QEMU), height=2)
-    contenders = results.contenders(ONE_VM)
+    contenders = [name for name in results.contenders(ONE_VM) if name not in PLAIN_TCP.values()]
     for axes, name in zip(panels, AGAINST_QEMU):
         for row, contender in enumerate(contenders):
             _bar(axes, row, results.values(ONE_VM, contender, name), contender, 0.7)

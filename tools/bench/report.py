@@ -35,7 +35,11 @@ def write(results, folder):
     paragraphs = [_INTRODUCTION, f"Cores: {', '.join(map(str, results.core_counts()))}. " + _broken_promises(results)]
     for title, measured, section in (
         ("On real networks", cases.NETWORK, _networks),
+        ("On a stock kernel", cases.STOCK, partial(_worst_runs, cases.STOCK)),
+        ("With capacities declared", cases.DECLARED, partial(_worst_runs, cases.DECLARED)),
+        ("Every public drain", cases.PUBLIC, partial(_worst_runs, cases.PUBLIC)),
         ("Drains", cases.TARGETS, _drains),
+        ("Fast hosts", cases.FAST_HOSTS, _fast_hosts),
         ("One VM, against QEMU", [cases.ONE_VM], _one_vm),
         ("2,000 migrations under faults", [cases.WITH_FAULTS], _under_faults),
         (
@@ -44,6 +48,7 @@ def write(results, folder):
             partial(_growth, "migrations", cases.BY_MIGRATIONS),
         ),
         ("From 1 to 16 devices", cases.BY_DEVICES.values(), partial(_growth, "devices", cases.BY_DEVICES)),
+        ("Rollouts", cases.ROLLOUTS, _rollouts),
     ):
         is_measured = any(results.contenders(case) for case in measured)
         paragraphs += [f"## {title}", *(section(results, folder) if is_measured else ["Not measured."])]
@@ -51,17 +56,22 @@ def write(results, folder):
     (folder / "results.md").write_text("\n\n".join(paragraphs) + "\n")
 
 
-def _networks(results, _folder):
+def _networks(results, folder):
     yield (
         "The worst run, and in brackets the target. `scripts/bench network --list` says what each case runs.\n"
+        "Cubic and BBR are [plain TCP](runner.md#plain-tcp), which only copies the same bytes.\n"
         "[The journal](../journal/real-networks.md#the-table) says on which machines, and how busy they were."
     )
-    yield _markdown(verdicts.target_rows(results, cases.NETWORK))
+    yield from _worst_runs(cases.NETWORK, results, folder)
+
+
+def _worst_runs(measured, results, _folder):
+    yield _markdown(verdicts.target_rows(results, measured))
 
 
 def _draws(results):
     for sentence, worst in verdicts.draw_summaries(results):
-        yield f"{sentence} The worst:"
+        yield f"{sentence} The worst, which `scripts/bench CASE --no-save` runs again:"
         yield _markdown(worst)
 
 
@@ -73,6 +83,19 @@ def _markdown(rows):
 def _drains(results, folder):
     yield _picture(folder, "targets", plots.targets(results))
     yield from (_against_target(results, case) for case in cases.TARGETS if results.contenders(case))
+
+
+def _fast_hosts(results, _folder):
+    yield "The roofline is `baton-roofline`, which moves and hashes the same bytes over TLS, on loopback and with no protocol."
+    yield _table(results, cases.FAST_HOSTS, (*_DRAIN, "guest_lost_ms.max"))
+    for case in cases.FAST_HOSTS:
+        yield "\n".join([f"{case.name}:", "", *_verdicts(results, case)])
+
+
+def _rollouts(results, _folder):
+    for case in filter(results.contenders, cases.ROLLOUTS):
+        yield _table(results, [case], dict.fromkeys(("rollout_s", *case.at_most, "pause_ms.p99")))
+        yield "\n".join(_verdicts(results, case))
 
 
 def _one_vm(results, folder):

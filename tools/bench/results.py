@@ -3,6 +3,13 @@
 import json
 
 
+def figure_of(run, figure):
+    """By its dotted path in summary.json. None if the run lacks it."""
+    for key in figure.split("."):
+        run = (run or {}).get(key)
+    return run
+
+
 class Results:
     def __init__(self, path):
         """With no path, nothing is read or saved."""
@@ -38,8 +45,5 @@ class Results:
         return [run for run in self._runs if (run["case"], run["contender"]) == (case.name, contender)]
 
     def values(self, case, contender, figure):
-        """Of the runs that have this figure, which is a dotted path."""
-        values = self.runs(case, contender)
-        for key in figure.split("."):
-            values = [value[key] for value in values if value.get(key) is not None]
-        return values
+        """Of the runs that have this figure."""
+        return [value for run in self.runs(case, contender) if (value := figure_of(run, figure)) is not None]

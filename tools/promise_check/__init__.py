@@ -1,4 +1,4 @@
-"""Checks the list of promises (docs/promises.md) from outside: through the API, the guests' sockets and /proc.
+"""Checks the list of promises (promises.md) from outside: through the API, the guests' sockets and /proc.
 
 machines.py has the nodes, guests.py and operators.py the load, faults.py what goes wrong, and rules.py the judgement.
 """

@@ -1,6 +1,6 @@
 """Runs a cluster under mixed load and faults, records what its clients see, and checks the promises.
 
-Exit status: 0 every promise held; 1 one broke, and its number in docs/promise-list.md is printed; 2 it could not tell.
+Exit status: 0 every promise held; 1 one broke, and its number in promises.md is printed; 2 it could not tell.
 The seed fixes every actor's choices, but not how the actors interleave. It needs root.
 """
 import argparse

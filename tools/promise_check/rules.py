@@ -16,7 +16,7 @@ UNKNOWN = ("UNAVAILABLE", "DEADLINE_EXCEEDED")
 
 
 def rule(*promises):
-    """The numbers are those of docs/promise-list.md. The first is the rule's own, and the others rest on it."""
+    """The numbers are those of promises.md. The first is the rule's own, and the others rest on it."""
     return lambda function: RULES.setdefault(function, promises) and function
 
 

@@ -49,7 +49,7 @@ def passes(build: Path, source: str, mark: Path) -> bool:
     if done.returncode == 0:
         mark.touch()
     else:
-        print(done.stdout, done.stderr)
+        print(done.stdout, done.stderr, flush=True)
     return done.returncode == 0
 
 

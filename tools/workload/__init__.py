@@ -9,7 +9,7 @@ A run goes through these in order:
     reference       adds the digests that VMs which never moved would have
     results         has checker/ judge the history, and writes history.jsonl and summary.json
 
-On several machines, split/ takes the place of `launch`.
+On several machines, split/ takes the place of `launch`. With --plain-tcp, `plain_tcp` does.
 """
 
 from pathlib import Path

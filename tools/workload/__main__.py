@@ -7,7 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from . import REPOSITORY, CannotRun
+from . import REPOSITORY, CannotRun, plain_tcp
 from .load import load
 from .plan import Plan
 from .split import share
@@ -29,6 +29,11 @@ def _arguments():
         default=[],
         metavar="KEY=VALUE",
         help="changes a key, such as network.queue_ms=50, vms.0.count=20 or hosts.old.link_mbit=100",
+    )
+    parser.add_argument(
+        "--plain-tcp",
+        choices=plain_tcp.ALGORITHMS,
+        help="instead of running Baton, only copy the drain's bytes, with this congestion control",
     )
     split = parser.add_argument_group("on several machines (docs/runner.md)")
     step = split.add_mutually_exclusive_group()
@@ -69,12 +74,16 @@ def main():
     plan = Plan(load(arguments.file, arguments.seed, arguments.set))
     # The runner starts programs while gRPC's threads run, and none of them uses its gRPC.
     os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
+    if plan.real_guests and (arguments.share is not None or arguments.merge):
+        raise CannotRun("real guests run on one machine only, which has their network")
     if arguments.make_certs:
         return share.make_certificates(plan, _programs(), arguments.out)
     if arguments.share is not None:
         return share.launch(plan, _programs(), arguments)
     _clear(arguments.out)
     programs = _programs()
+    if arguments.plain_tcp:
+        return plain_tcp.launch(plan, arguments.plain_tcp, programs, arguments.out.resolve())
     # Only now: importing these needs protoc, which the build installs.
     from .launch import launch
     from .split.merge import merge

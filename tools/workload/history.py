@@ -1,9 +1,14 @@
-"""The file that every process of a run appends its events to (docs/records.md): writing, following, and sorting it."""
+"""The files that the processes of a run append their events to (docs/records.md): writing, following, and sorting."""
 
+import heapq
 import json
 import os
 import re
 import time
+from pathlib import Path
+
+# Writers to one file share a lock, and one that is preempted while it holds that stops all the others.
+_FILES_FOR_HOSTS = 24
 
 _PAGE = 4096
 
@@ -27,6 +32,18 @@ def _without_torn_events(text, offset):
     return text
 
 
+def make_files_for_hosts(path):
+    """Returns more files, which belong to the history at `path`. Call it before anything follows that."""
+    files = [Path(f"{path}.{number}") for number in range(_FILES_FOR_HOSTS)]
+    for file in files:
+        file.touch(0o600)
+    return files
+
+
+def _files(path):
+    return [path, *Path(path).parent.glob(f"{Path(path).name}.[0-9]*")]
+
+
 class History:
     def __init__(self, path):
         self.path = path
@@ -41,14 +58,24 @@ class Tail:
     """Follows some kinds of event, without paying to parse the rest."""
 
     def __init__(self, path, kinds, offset=0):
-        self._file = open(path, "rb", buffering=0)
-        self._file.seek(offset)
+        self._partial = {open(file, "rb", buffering=0): b"" for file in _files(path)}
+        next(iter(self._partial)).seek(offset)
+        self._kept = []
         self._wanted = re.compile(rb'"ev":"(?:%b)"' % "|".join(kinds).encode())
-        self._partial = b""
 
     def read(self):
-        offset = self._file.tell() - len(self._partial)
-        text, _, self._partial = (self._partial + self._file.readall()).rpartition(b"\n")
+        """No event comes before one that caused it. The files are read one after another, so an event that happened
+        meanwhile is kept for the next call: its cause may be in a file that had already been read."""
+        began = time.monotonic()
+        fresh = [self._read(file, more) for file in self._partial if (more := file.read(1))]
+        events = list(heapq.merge(self._kept, *fresh, key=lambda event: event["t"]))
+        self._kept = [event for event in events if event["t"] > began]
+        return [event for event in events if event["t"] <= began]
+
+    def _read(self, file, more):
+        text = self._partial[file] + more + file.readall()
+        offset = file.tell() - len(text)
+        text, _, self._partial[file] = text.rpartition(b"\n")
         text = _without_torn_events(text + b"\n", offset)
         return [
             json.loads(text[text.rfind(b"\n", 0, match.start()) + 1 : text.index(b"\n", match.end())])
@@ -58,9 +85,8 @@ class Tail:
 
 def read(path):
     """Every event, in order of time."""
-    with open(path, "rb") as file:
-        text = file.read()
-    lines = _without_torn_events(text[: text.rfind(b"\n") + 1], 0).splitlines()
+    texts = (Path(file).read_bytes() for file in _files(path))
+    lines = (line for text in texts for line in _without_torn_events(text[: text.rfind(b"\n") + 1], 0).splitlines())
     return sorted(map(json.loads, lines), key=lambda event: event["t"])
 
 

@@ -5,8 +5,10 @@ import os
 
 from . import CannotRun, history, reference, results, schema
 from .fleet import Fleet, Paths
-from .machine import delay, linux, sandbox, tenant_flows, tenants, wall_clock
+from .machine import delay, emulators, linux, sandbox, wall_clock
+from .machine.cores import Cores, confined_to
 from .machine.network import Fabric, Loopback
+from .real_guests import setup as real_guests
 from .run import Run
 
 _PROGRAMS = (
@@ -38,7 +40,7 @@ def _needs_namespaces(plan):
     workload = plan.workload
     capped = any(host.group.link_mbit or workload.network.rack_uplink_mbit for host in plan.real_hosts)
     on_real_nodes = [fault for fault in workload.faults if plan.real_hosts or fault.target in schema.CONTROL_TARGETS]
-    emulated = capped or delay.is_needed(workload.network)
+    emulated = bool(plan.real_guests) or capped or delay.is_needed(workload.network)
     return emulated or any(fault.kind in (*schema.NETWORK_FAULTS, "power_loss") for fault in on_real_nodes)
 
 
@@ -48,6 +50,8 @@ def _check_machine(plan, programs):
         needed = (*needed, wall_clock.LIBRARY)
     if missing := [name for name in needed if not os.access(programs / name, os.X_OK)]:
         raise CannotRun(f"{programs} lacks {', '.join(missing)}; run scripts/build")
+    if plan.real_guests:
+        real_guests.check_machine(programs)
     state = sum(vm.nonzero_bytes for vm in plan.real_vms)
     if state > (available := linux.available_memory()):
         raise CannotRun(
@@ -55,28 +59,17 @@ def _check_machine(plan, programs):
         )
 
 
-def start_emulators(fabric, plan, paths):
-    """The processes that delay the network's packets and send the tenants'."""
-    return [
-        *delay.start(fabric, plan, paths.programs),
-        *tenants.start(fabric, plan.workload.network.tenant_share),
-        *tenant_flows.start(fabric, plan, paths.history),
-    ]
-
-
-def stop_emulators(processes):
-    if any(process.poll() is not None for process in processes):
-        raise CannotRun("the network's delay or tenants stopped before the run's end, so the run would not count")
-    for process in processes:
-        process.kill()
-
-
 def _run(plan, paths, isolated, out, alongside):
     network = Fabric(plan) if isolated else Loopback()
-    fleet = Fleet(plan, paths, network)
+    cores = Cores(len(plan.real_hosts))
+    fleet = Fleet(plan, paths, network, host_histories=history.make_files_for_hosts(paths.history), cores=cores)
     fleet.make_certificates()
     fleet.add(plan.nodes)
-    emulators = start_emulators(network, plan, paths) if isolated else []
+    if plan.real_guests:
+        real_guests.make_images(plan, paths.storage)
+        real_guests.make_network(plan, network)
+    with confined_to(cores.for_hosts):
+        emulating = emulators.start(network, plan, paths.programs, paths.history) if isolated else []
 
     async def execute():
         async with asyncio.TaskGroup() as tasks:
@@ -87,8 +80,9 @@ def _run(plan, paths, isolated, out, alongside):
         for node in fleet.nodes.values():
             await node.all_gone()  # The reference VMs need the memory.
 
-    asyncio.run(execute())
-    stop_emulators(emulators)
+    with confined_to(cores.for_control_plane):
+        asyncio.run(execute())
+    emulators.stop(emulating)
     events = history.read(paths.history)
     reference.add_expected(plan, events, paths.programs)
     return results.conclude(plan, events, out)

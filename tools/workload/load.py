@@ -28,7 +28,13 @@ def from_document(document):
     vms = _by_name(workload.vms, "vms")
     _check_vms(workload.vms, hosts)
     for i, action in enumerate(workload.actions):
-        for verb, groups in (("drain", hosts), ("undrain", hosts), ("migrate", vms), ("restore", hosts)):
+        for verb, groups in (
+            ("drain", hosts),
+            ("undrain", hosts),
+            ("rollout", hosts),
+            ("migrate", vms),
+            ("restore", hosts),
+        ):
             if hasattr(action, verb):
                 _check_group(getattr(action, verb), groups, f"actions.{i}.{verb}")
         if isinstance(action, schema.Restore):
@@ -84,6 +90,10 @@ def _check_vms(groups, hosts):
         free[group.on] -= group.count
         if free[group.on] < 0:
             raise Invalid(f"vms.{i}.count", f"the hosts {group.on!r} are {-free[group.on]} vm_slots short")
+        if group.backend == "qemu" and (hosts[group.on].hollow or group.packed):
+            raise Invalid(f"vms.{i}.backend", "a real guest can be neither packed nor on hollow hosts")
+        if group.backend == "qemu" and group.memory_mib / group.size_spread < 128:
+            raise Invalid(f"vms.{i}.memory_mib", "every real guest needs at least 128")
         for j, devices in enumerate(group.devices):
             _check_devices(devices, hosts[group.on], f"vms.{i}.devices.{j}")
 
@@ -107,8 +117,8 @@ def _check_restore(workload, number):
     if any(fault.kind != "kill" or fault.target not in staying for fault in workload.faults):
         raise Invalid(path, "allows no faults but a kill whose target is another group of hosts")
     for i, other in enumerate(workload.actions):
-        if (other.at_s, i) < (at_s, number) and isinstance(other, schema.Drain | schema.Restore):
-            raise Invalid(path, f"may not follow a drain or another restore, such as actions.{i}")
+        if (other.at_s, i) < (at_s, number) and isinstance(other, schema.Drain | schema.Rollout | schema.Restore):
+            raise Invalid(path, f"may not follow a drain, a rollout or another restore, such as actions.{i}")
 
 
 def _check_faults(workload, hosts):
@@ -117,6 +127,8 @@ def _check_faults(workload, hosts):
     for i, fault in enumerate(workload.faults):
         path = f"faults.{i}.target"
         _check_group(fault.target, targets, path)
+        if fault.racks:
+            _check_racks(fault, hosts.get(fault.target), f"faults.{i}.racks")
         if (fault.kind, fault.target) == ("destroy", "store"):
             # Without `times`, only the run can tell whether it repeats at all.
             destroyed += fault.times if fault.every_s and fault.times else 1
@@ -126,6 +138,15 @@ def _check_faults(workload, hosts):
             raise Invalid(f"faults.{i}.kind", "hang_device needs a VM with devices that is neither packed nor hollow")
 
 
+def _check_racks(fault, group, path):
+    if not group:
+        raise Invalid(path, f"needs a group of hosts as the target, not {fault.target!r}")
+    if fault.kind in (*schema.PAIR_FAULTS, "hang_device"):
+        raise Invalid(path, f"the kind {fault.kind!r} strikes one migration, not whole hosts")
+    if fault.racks > (racks := min(group.racks, group.count)):
+        raise Invalid(path, f"must be at most the {racks} racks of {group.group!r}")
+
+
 def _has_device_processes(group, hosts):
     return any(devices.count for devices in group.devices) and not (group.packed or hosts[group.on].hollow)
 
@@ -133,9 +154,7 @@ def _has_device_processes(group, hosts):
 def _control_problem(workload, fault, destroyed):
     """Why no service could pass with this fault of its controllers or its store, if that is so."""
     members = workload.store_members
-    disks_lost = {"controller": 0, "store": destroyed if fault.kind == "destroy" else 1, "store_all": members}[
-        fault.target
-    ]
+    disks_lost = {"store": destroyed if fault.kind == "destroy" else 1, "store_all": members}.get(fault.target, 0)
     if fault.kind in ("corrupt", "hang_device"):
         return "strikes a migration, so it needs a host"
     if fault.kind in schema.DISK_LOSSES and 2 * disks_lost > members:

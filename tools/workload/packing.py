@@ -17,6 +17,8 @@ class Amounts(NamedTuple):
     devices: float
     memory_bytes: float
     vms: float
+    # No host may have two VMs with the same, unless it is empty.
+    apart: str = ""
 
 
 def memory_bytes_of(hosts: schema.HostGroup) -> int:
@@ -30,10 +32,12 @@ def limits_of(hosts: schema.HostGroup) -> Amounts:
 
 def excess(vms: Iterable[Amounts], limits: Amounts) -> str | None:
     """Says which limit these VMs are over together, if any."""
-    for name, amounts, limit in zip(Amounts._fields, zip(*vms), limits):
+    *columns, groups = list(zip(*vms)) or [()]
+    for name, amounts, limit in zip(Amounts._fields, columns, limits):
         if sum(amounts) > limit:
             return f"{sum(amounts)} {name} against a limit of {limit}"
-    return None
+    crowded = (group for group in groups if group and groups.count(group) > 1)
+    return next((f"two VMs of the group {group}" for group in crowded), None)
 
 
 def pack(vms: Sequence[Amounts], wanted: Sequence[int], hosts: schema.HostGroup) -> list[int] | None:

@@ -40,21 +40,31 @@ class Vm:
         return self.host.group.hollow
 
     @property
+    def is_real_guest(self) -> bool:
+        return bool(self.group.backend == "qemu")
+
+    @property
     def device_count(self):
         return sum(devices.count for devices in self.group.devices)
 
     @property
     def memory_bytes(self):
-        return max(1, round(self.scaled(self.group.memory_mib) / PAGE)) * PAGE
+        unit = MIB if self.is_real_guest else PAGE
+        return max(1, round(self.scaled(self.group.memory_mib) / unit)) * unit
 
     @property
     def amounts(self) -> packing.Amounts:
-        return packing.Amounts(self.device_count, self.memory_bytes, vms=1)
+        apart = self.group.group if self.group.spread else ""
+        return packing.Amounts(self.device_count, self.memory_bytes, vms=1, apart=apart)
 
     @property
     def nonzero_bytes(self):
         """As it boots. A running VM is asked instead."""
-        return round(self.memory_bytes * (1 - self.group.zero_fraction)) + sum(
+        return round(self.memory_bytes * (1 - self.group.zero_fraction)) + self.device_bytes
+
+    @property
+    def device_bytes(self):
+        return sum(
             each.count * (self.scaled(each.initial_mib) + self.scaled(each.state_mib) + round(each.final_kib * 1024))
             for each in self.group.devices
         )
@@ -75,6 +85,7 @@ class Plan:
         self._keep_to_limits()
         self.real_hosts = [host for host in self.hosts.values() if not host.group.hollow]
         self.real_vms = [vm for vm in self.vms.values() if not vm.hollow]
+        self.real_guests = [vm for vm in self.real_vms if vm.is_real_guest]
         # The hosts of each, by its name.
         self.hollow_processes = deal(self.hosts.values())
         # The names of all that have a program and an address of their own.
@@ -117,9 +128,9 @@ class Plan:
 
     def _expand_vms(self):
         slots_used = collections.Counter()
-        for group in self.workload.vms:
+        for number, group in enumerate(self.workload.vms):
             draws = self.random("vms", group.group)
-            homes = _spread(group, self.hosts_of(group.on), slots_used)
+            homes = _spread(group, self.hosts_of(group.on), slots_used, f"vms.{number}")
             draws.shuffle(homes)
             for i, host in enumerate(homes):
                 yield Vm(f"{group.group}-{i}", group, host, group.size_spread ** draws.uniform(-1, 1))
@@ -142,7 +153,7 @@ def zipf_weights(count, exponent):
     return [rank**-exponent for rank in range(1, count + 1)]
 
 
-def _spread(group, hosts, slots_used):
+def _spread(group, hosts, slots_used, path):
     """A host for each VM, in proportion to the hosts' weights as far as their slots allow (Webster's method).
 
     Each VM goes to the host with the lowest (VMs given + 1/2) / weight, and of equals to the emptiest.
@@ -156,10 +167,13 @@ def _spread(group, hosts, slots_used):
     queue = sorted(map(claim, range(len(hosts))))
     homes = []
     while len(homes) < group.count:
+        if not queue:
+            raise schema.Invalid(f"{path}.spread", f"only {len(homes)} hosts have a slot for one of its VMs")
         _, used, i = heapq.heappop(queue)
         if used < hosts[i].group.vm_slots:
             homes.append(hosts[i])
             given[i] += 1
             slots_used[hosts[i].name] += 1
-            heapq.heappush(queue, claim(i))
+            if not group.spread:
+                heapq.heappush(queue, claim(i))
     return homes

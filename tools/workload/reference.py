@@ -12,7 +12,7 @@ from .specs import vm_spec
 
 
 def add_expected(plan, events, programs):
-    asked = list(questions(events))
+    asked = [question for question in questions(events) if not plan.vms[question[0]["vm"]].is_real_guest]
     if not asked:
         return
     largest = max(vm.memory_bytes + vm.nonzero_bytes for vm in plan.real_vms)

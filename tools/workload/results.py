@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import sys
 
 from . import history
 from .checker import summarize
@@ -19,6 +20,8 @@ def conclude(plan, events, out):
         for label, text in _lines(summary):
             if text:
                 print(f"  {label:<12}{text}")
+        for error in summary["unexplained_errors"][:_VIOLATIONS_SHOWN]:
+            print(f"No fault explains an error that was logged {error}", file=sys.stderr)
     return 0 if summary["ok"] else 1
 
 
@@ -26,11 +29,14 @@ def _lines(summary):
     failed = ", ".join(f"{count} {reason}" for reason, count in summary["failed"].items() if count) or "none"
     yield "migrations", f"{summary['completed']} completed, {summary['peak_at_once']} at once; failed: {failed}"
     yield "drain", _say(summary, drain_s="{:.2f} s", floor_s="floor {:.2f} s", drain_over_floor="{:.3f} times that")
+    forms = {"rollout_floor_s": "floor {:.2f} s", "rollout_over_floor": "{:.3f} times that"}
+    yield "rollout", _say(summary, rollout_s="{:.2f} s", **forms, moves_per_vm="{:.3f} moves a VM")
     yield "time left", _say(summary, time_left_given="given {:.0%} of the time", time_left_error="off by up to {:.0%}")
     yield "bottleneck", _say(summary, bottleneck="{}")
     yield "tenants", _say(summary, tenants_kept="kept {:.2f} of their goodput")
     yield "retries", _say(summary, attempts_lost="{} attempts lost")
     yield "pause", _spread(summary["pause_ms"], "ms")
+    yield "blackout", _spread(summary["blackout_ms"], "ms")
     yield "guest lost", _spread(summary["guest_lost_ms"], "ms")
     yield "migration", _spread(summary["migration_s"], "s")
     yield "abort", _spread(summary["abort_s"], "s")
@@ -39,6 +45,9 @@ def _lines(summary):
     yield "cost", _say(summary, sent_over_state="sent {:.2f} times the state", cpu_s_per_gib="{:.2f} CPU s a GiB")
     yield "memory", _say(summary["peak_rss_mib"], agent="agent {:.0f} MiB", controller="controller {:.0f} MiB")
     yield "faults", _say(summary, faults="{} struck", faults_missed="{} found nothing to strike")
+    yield "logs", _say(
+        summary, errors_logged="{} errors", sound_hosts_called_unreachable="{} sound hosts called unreachable"
+    )
     yield "outage", _spread(summary["outage_after_heal_s"], "s after the heal")
     if control := summary.get("control_plane"):
         yield "controller", _spread(control["controller_cores"], "cores", "peak")

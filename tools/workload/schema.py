@@ -19,13 +19,16 @@ PAIR_FAULTS = ("cut_peer", "cut_replies", "corrupt")
 NETWORK_FAULTS = ("cut_off", "cut_peer", "cut_replies", "slow_link")
 DISK_LOSSES = ("old_disk", "empty_disk", "destroy")
 HOST_TARGETS = ("any", *ROLES)
-CONTROL_TARGETS = ("controller", "store", "store_all")
+CONTROLLER_TARGETS = ("controller", "planner", "controller_all")
+STORE_TARGETS = ("store", "store_all")
+CONTROL_TARGETS = (*CONTROLLER_TARGETS, *STORE_TARGETS)
 # Tenants' goodput before a drain is measured over this long, after they have had a second to reach their rate.
 TENANT_BASELINE_S = 2
 TENANT_WARM_UP_S = TENANT_BASELINE_S + 1
+# The floor gives them half of what they share with a drain, and one that beats it by taking more has gained nothing.
+LEAST_TENANTS_KEPT = 0.45
 FINAL_REASONS = ("stalled", "pause_budget", "legacy_regrowth", "incompatible")
 REASONS = (*FINAL_REASONS, "deadline", "peer_lost", "checksum", "no_capacity", "device", "cancelled")
-_NOT_SUPPORTED = "this version of Baton and its runner does not support it yet; remove it from the workload"
 # About 30 years, which leaves the clock after 1970.
 _LARGEST_CLOCK_STEP_S = 1e9
 
@@ -36,13 +39,8 @@ class Invalid(CannotRun):
 
 
 def key(default=MISSING, **limits):
-    """Limits are `least` (0 unless given), `above`, `most`, `below`, `one_of`, `only` and `pattern`."""
+    """Limits are `least` (0 unless given), `above`, `most`, `below`, `one_of` and `pattern`."""
     return dataclasses.field(default=default, metadata=limits)
-
-
-def not_supported(default):
-    """A key of the format that this runner cannot act on, so only its default is accepted."""
-    return key(default, only=default)
 
 
 table = dataclass(frozen=True, kw_only=True)
@@ -61,6 +59,7 @@ class Network:
     # Off by default, so that a run shows what Baton finds out by itself. Turn it on to play an operator who sets
     # capacities: 1.07 times the floor against 1.10, in the simulator (journal/drain-scheduling.md).
     declared: bool = False
+    stock_kernel: bool = False
 
 
 @table
@@ -123,8 +122,8 @@ class VmGroup:
     group: str = key(pattern=NAME)
     count: int = 1
     on: str = key()
-    backend: str = not_supported("simulated")
-    spread: bool = not_supported(False)
+    backend: str = key("simulated", one_of=("simulated", "qemu"))
+    spread: bool = False
     host_skew: float = 0.0
     memory_mib: float = key(64, above=0)
     size_spread: float = key(1.0, least=1)
@@ -132,6 +131,8 @@ class VmGroup:
     dirty_mib_s: float = 0.0
     hot_fraction: float = key(0.1, most=1)
     page_skew: float = 0.0
+    period_s: float = key(0.0, most=1e6)
+    busy_share: float = key(1.0, above=0, most=1)
     client_writes_s: float = 0.0
     # This and `needs_throttle` are off by default. `packed` in simulated.proto and `max_guest_loss_ms` in
     # progress.proto say why.
@@ -155,12 +156,24 @@ class Drain(Action):
     parallel: int = 0
     # Off by default, as `at_once` in api.proto is, which says why.
     at_once: bool = False
+    each_host: bool = False
 
 
 @table
 class Undrain(Action):
     undrain: str = key()
     hosts: int = 0
+
+
+@table
+class Rollout(Action):
+    rollout: str = key()
+    max_out: int = key(1, least=1)
+    maintain_s: float = 2
+    fail_share: float = key(0.0, most=1)
+    # Plays a script that drains `max_out` hosts at a time. It is slower and moves more VMs (journal/rollouts.md), and
+    # so is off by default. Turn it on to compare.
+    waves: bool = False
 
 
 @table
@@ -187,13 +200,22 @@ class Restore(Action):
     restore: str = key()
 
 
-VERBS = {"drain": Drain, "undrain": Undrain, "migrate": Migrate, "cancel": Cancel, "retune": Retune, "restore": Restore}
+VERBS = {
+    "drain": Drain,
+    "undrain": Undrain,
+    "rollout": Rollout,
+    "migrate": Migrate,
+    "cancel": Cancel,
+    "retune": Retune,
+    "restore": Restore,
+}
 
 
 @table
 class Fault:
     kind: str = key(one_of=("cut_off", "slow_link", "hang_device", "clock_step", *PAIR_FAULTS, *STOPPAGES))
     target: str = "any"
+    racks: int = 0
     phase: str = key("any", one_of=("any", *PHASES))
     at_s: float = 0
     every_s: float = 0
@@ -215,6 +237,7 @@ class Workload:
     store_members: int = key(1, least=1)
     tls: bool = True
     api_clients: int = 0
+    api_hedge_ms: float = 25
     network: Network = Network()
     hosts: tuple[HostGroup, ...] = key()
     vms: tuple[VmGroup, ...] = ()
@@ -246,8 +269,6 @@ def _parse_table(kind, value, path):
         raise Invalid(path, f"must be a table, not {value!r}")
     prefix = f"{path}." if path else ""
     if kind is Action:
-        if "rollout" in value:
-            raise Invalid(prefix + "rollout", _NOT_SUPPORTED)
         verbs = [verb for verb in VERBS if verb in value]
         if len(verbs) != 1:
             raise Invalid(path, f"needs exactly one of {', '.join(VERBS)}, but its keys are: {', '.join(value)}")
@@ -266,8 +287,6 @@ def _parse_scalar(kind, value, path, limits):
     wanted = {str: "a string", bool: "true or false", int: "a whole number", float: "a number"}[kind]
     if type(value) is not kind and (kind, type(value)) != (float, int):
         raise Invalid(path, f"must be {wanted}, not {value!r}")
-    if "only" in limits and value != limits["only"]:
-        raise Invalid(path, _NOT_SUPPORTED)
     if "one_of" in limits and value not in limits["one_of"]:
         raise Invalid(path, f"must be one of {', '.join(limits['one_of'])}, not {value!r}")
     if "pattern" in limits and not limits["pattern"].fullmatch(value):

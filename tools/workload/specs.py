@@ -17,6 +17,8 @@ def vm_spec(vm, seed):
             dirty_bytes_per_s=vm.scaled(group.dirty_mib_s),
             hot_fraction=group.hot_fraction,
             page_skew=group.page_skew,
+            period_ms=group.period_s * 1000,
+            busy_share=group.busy_share if group.period_s else 0,
             packed=group.packed,
         ),
     )

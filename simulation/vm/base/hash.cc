@@ -10,7 +10,13 @@
 
 namespace baton::sim {
 
+// It gives the same values at twice the speed. AVX-512 is no faster (journal/fast-hosts.md).
+uint64_t hash_with_avx2(const void* bytes, size_t size, uint64_t seed);
+
 uint64_t hash(std::span<const std::byte> bytes, uint64_t seed) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return hash_with_avx2(bytes.data(), bytes.size(), seed);
+#endif
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 

@@ -16,7 +16,7 @@ using hypervisor::Run;
 // Calls visit(piece) for pieces that make up `run`, whose items each stand for `item_size` of work.
 template <typename Visit>
 void in_parallel(Run run, Bytes item_size, Visit visit) {
-  constexpr Bytes kWorthAThread = 32_MiB;
+  constexpr Bytes kWorthAThread = 16_MiB;
   const uint64_t wanted = (item_size * run.count).count() / kWorthAThread.count();
   if (wanted < 2) return visit(run);
 

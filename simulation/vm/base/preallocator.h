@@ -1,7 +1,8 @@
 // Allocates a destination's memory ahead of the state that will land in it.
 #pragma once
 
-#include <atomic>
+#include <condition_variable>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -9,13 +10,29 @@
 
 namespace baton::sim {
 
+// It keeps a lead over the transfer and no more, so that VMs which arrive together do not begin by taking every
+// processor. A small file is left to allocate as it fills.
 class Preallocator {
  public:
-  // Works through the file from `from` to `length` in the background. A small file is left to allocate as it fills.
-  Preallocator(const hypervisor::MemoryFile& file, Bytes length, int threads, Bytes from = {});
+  // Works through the file from `from` to `to` in the background, on up to `threads` threads.
+  Preallocator(const hypervisor::MemoryFile& file, Bytes from, Bytes to, size_t threads);
+
+  // State has landed as far as this offset in the file. Any thread may call it.
+  void on_landed(Bytes offset);
 
  private:
-  std::atomic<uint64_t> next_unit_;
+  void work(const std::stop_token& stop);
+
+  const hypervisor::MemoryFile& file_;
+  const Bytes from_;
+  const uint64_t end_unit_;
+  const size_t most_threads_;
+
+  std::mutex mutex_;
+  std::condition_variable_any wanted_more_;
+  // The units from `next_` to `wanted_` are waiting for a thread.
+  uint64_t next_;
+  uint64_t wanted_;
   std::vector<std::jthread> threads_;
 };
 

@@ -10,6 +10,15 @@
 #include "simulation/vm/base/random.h"
 
 namespace baton::sim {
+namespace {
+
+// The processor's own prefetching starts afresh at each page, which adds half to the time that hashing takes.
+void prefetch(std::span<const std::byte> bytes) {
+  constexpr size_t kCacheLine = 64;
+  for (size_t at = 0; at < bytes.size(); at += kCacheLine) __builtin_prefetch(&bytes[at], /*write=*/0, /*locality=*/2);
+}
+
+}  // namespace
 
 void fill_randomly(std::span<std::byte> bytes, uint64_t key) {
 #pragma GCC unroll 4
@@ -96,7 +105,10 @@ void Region::allocate(Run run) const {
 }
 
 void Region::rehash(Run run) const {
-  update(run, [&](uint64_t block) { return hash_block(block, bytes({block, 1})); });
+  update(run, [&](uint64_t block) {
+    if (block + 1 < run.end()) prefetch(bytes({block + 1, 1}));
+    return hash_block(block, bytes({block, 1}));
+  });
 }
 
 void Region::read(uint64_t first_block, std::span<std::byte> into) const {

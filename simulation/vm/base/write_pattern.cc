@@ -21,17 +21,21 @@ double power_for(double skew) {
 
 }  // namespace
 
-WritePattern::WritePattern(const RegionShape& region, Run targets, double bytes_per_s, double skew)
+WritePattern::WritePattern(const RegionShape& region, Run targets, double bytes_per_s, double skew,
+                           model::Rhythm rhythm)
     : key_(key_for(region.key, Purpose::kWrites)),
       targets_(targets),
-      rate_(targets.count > 0 && bytes_per_s > 0 ? std::min(Rate{bytes_per_s}, kFastest) : Rate{}),
-      writes_a_step_(rate_.bytes_per_s * to_seconds(kStep) / static_cast<double>(region.block_size)),
+      rhythm_(rhythm),
+      rate_(targets.count > 0 && bytes_per_s > 0 ? std::min(Rate{bytes_per_s * rhythm.peak()}, kFastest) : Rate{}),
+      writes_a_step_(rate_.bytes_per_s / rhythm.peak() * to_seconds(kStep) / static_cast<double>(region.block_size)),
       power_(power_for(skew)),
       lowest_(std::pow(0.5, power_)),
       highest_(std::pow(static_cast<double>(targets.count) + 0.5, power_)) {}
 
 uint64_t WritePattern::writes_by(uint64_t step) const {
-  return static_cast<uint64_t>(static_cast<double>(step) * writes_a_step_);
+  const Duration work = rhythm_.work_by(kStep * static_cast<int64_t>(step));
+  const double steps = static_cast<double>(work / kStep) + to_seconds(work % kStep) / to_seconds(kStep);
+  return static_cast<uint64_t>(steps * writes_a_step_);
 }
 
 uint64_t WritePattern::target_of(uint64_t write) const {

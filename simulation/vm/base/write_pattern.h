@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/units.h"
+#include "simulation/model/rhythm.h"
 #include "simulation/vm/base/region.h"
 
 namespace baton::sim {
@@ -16,9 +17,9 @@ inline constexpr uint64_t kLastStep = uint64_t{1} << 40;
 class WritePattern {
  public:
   // Writes go to `targets`, by a Zipf law with the exponent `skew`; 0 is evenly.
-  WritePattern(const RegionShape& region, Run targets, double bytes_per_s, double skew);
+  WritePattern(const RegionShape& region, Run targets, double bytes_per_s, double skew, model::Rhythm rhythm = {});
 
-  // The blocks' size times the writes in a second.
+  // The blocks' size times the writes in a second, while the guest is busy.
   Rate rate() const { return rate_; }
 
   // Makes the writes that take a region from one step to a later one, and calls on_written(block) after each.
@@ -30,6 +31,7 @@ class WritePattern {
 
   uint64_t key_;
   Run targets_;
+  model::Rhythm rhythm_;
   Rate rate_;
   double writes_a_step_;
   // For the inverse of the continuous Zipf law, over ranks from 0.5 to the number of targets plus 0.5.

@@ -18,8 +18,9 @@ Duration transition_time(const v1::DeviceGroup& group, wire::Mode from, wire::Mo
 
 }  // namespace
 
-Device::Device(const Identity& identity, uint32_t number, v1::DeviceGroup group, DeviceState& state, Window window)
-    : identity_(identity), number_(number), group_(std::move(group)), state_(state), window_(window) {}
+Device::Device(const Identity& identity, uint32_t number, v1::DeviceGroup group, DeviceState& state,
+               const hypervisor::SharedLayout& shared)
+    : identity_(identity), number_(number), group_(std::move(group)), state_(state), shared_(shared) {}
 
 wire::DeviceReply Device::on_request(const wire::DeviceRequest& request) {
   wire::DeviceReply reply;
@@ -56,7 +57,7 @@ void Device::enter(const wire::DeviceRequest& request) {
       if (mode_ == wire::PRE_COPY_P2P) break;
       BATON_CHECK(mode_ == wire::RUNNING);
       declare(request.generation());
-      writer_.emplace(state_, window_, generation_);
+      writer_.emplace(state_, open_window(), generation_);
       regrew_ = false;
       break;
     case wire::STOP_COPY:
@@ -75,18 +76,24 @@ void Device::enter(const wire::DeviceRequest& request) {
 
 void Device::begin_resuming(uint64_t attempt) {
   BATON_CHECK(!has_run_);
-  reader_.emplace(state_, window_, group_.behaviour(), [this, label = identity_.label(attempt)](uint64_t generation) {
-    identity_.history.record(now(), "loaded",
-                             {identity_.vm(),
-                              identity_.host(),
-                              {"attempt", label},
-                              {"device", uint64_t{number_}},
-                              {"generation", generation}});
-  });
+  reader_.emplace(state_, open_window(), group_.behaviour(),
+                  [this, label = identity_.label(attempt)](uint64_t generation) {
+                    identity_.history.record(now(), "loaded",
+                                             {identity_.vm(),
+                                              identity_.host(),
+                                              {"attempt", label},
+                                              {"device", uint64_t{number_}},
+                                              {"generation", generation}});
+                  });
   // The file begins with room for initial state, most of which only a regrowth would use.
-  preallocator_.emplace(state_.file(), state_.file().size(), 1, Bytes{state_.region(kInitial).shape().size()});
+  preallocator_.emplace(state_.file(), bulk_offset(), state_.file().size(), 1);
   // This part lands during the pause.
   state_.region(kFinal).allocate(state_.region(kFinal).all());
+}
+
+Window Device::open_window() const {
+  shared_.allocate_window(number_);
+  return Window(shared_.window(number_));
 }
 
 void Device::declare(uint64_t generation) {
@@ -105,6 +112,9 @@ vm::DeviceStatus Device::report(const wire::DeviceRequest& request) {
 }
 
 void Device::load(uint64_t landed, wire::DeviceReply& reply) {
+  // The first round goes through bulk state in order, after the initial state.
+  preallocator_->on_landed(bulk_offset() +
+                           (Bytes{std::min(landed, state_.file().size().count())} - Bytes{group_.initial_bytes()}));
   reader_->read(landed, now);
   *reply.mutable_loading() = reader_->progress();
   reply.mutable_loading()->set_device(number_);

@@ -38,7 +38,7 @@ bool is_news(const vm::Loading::Device& latest, const vm::Loading::Device& befor
 DeviceBank::DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState& state)
     : ports_(state.devices().size()) {
   wire::DeviceSetup setup;
-  setup.set_seed(spec.behaviour().seed());
+  *setup.mutable_guest() = spec.behaviour();
   *setup.mutable_sharing() = state.shared().sharing();
   uint32_t number = 0;
   for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) {
@@ -46,7 +46,7 @@ DeviceBank::DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState
     DeviceState& device = state.devices()[number];
     port.write_rate = device.write_rate();
     if (spec.behaviour().packed()) {
-      port.packed = std::make_unique<Device>(identity, number, *group, device, Window(state.shared().window(number)));
+      port.packed = std::make_unique<Device>(identity, number, *group, device, state.shared());
     } else {
       setup.set_device(number);
       *setup.mutable_group() = *group;

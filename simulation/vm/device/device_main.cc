@@ -30,9 +30,9 @@ void serve(const Identity& identity) {
   wire::DeviceSetup setup;
   if (!await(channel, poller, setup)) return;
 
-  DeviceState state(DeviceShape(setup.group(), setup.seed(), setup.device()), Descriptor{kDeviceStateFd});
+  DeviceState state(DeviceShape(setup.group(), setup.guest(), setup.device()), Descriptor{kDeviceStateFd});
   const hypervisor::SharedLayout shared(setup.sharing(), Descriptor{kSharedFileFd});
-  Device device(identity, setup.device(), setup.group(), state, Window(shared.window(setup.device())));
+  Device device(identity, setup.device(), setup.group(), state, shared);
   for (wire::DeviceRequest request; await(channel, poller, request);) channel.queue(device.on_request(request));
 }
 
@@ -44,7 +44,7 @@ int main(int argc, char** argv) {
   using namespace baton::sim;
   // Closing the channel is not enough, since a device that is stopped or busy would not notice.
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  Arguments arguments = parse_arguments(argc, argv);
+  Arguments arguments = baton::hypervisor::parse_vm_arguments(argc, argv);
   try {
     serve(Identity(std::move(arguments)));
     return 0;

@@ -34,11 +34,11 @@ Rate device_write_rate(VmState& state, bool packed) {
 
 }  // namespace
 
-Machine::Machine(const Identity& identity, v1::VmSpec spec, uint64_t epoch)
+Machine::Machine(const Identity& identity, v1::VmSpec spec, uint64_t epoch, Bytes last_window)
     : identity_(identity),
       spec_(std::move(spec)),
       epoch_(epoch),
-      state_(spec_, Keeping::kBytes),
+      state_(spec_, Keeping::kBytes, last_window),
       devices_(identity, spec_, state_),
       device_write_rate_(device_write_rate(state_, spec_.behaviour().packed())),
       clock_(std::max(state_.memory().write_rate(), device_write_rate_).time_for(kLargestBatch)),

@@ -15,8 +15,8 @@ namespace baton::sim {
 // The guest has no thread. Whenever the process wakes, it makes the writes that have fallen due.
 class Machine {
  public:
-  // Its state is all zeros, and it does not run.
-  Machine(const Identity& identity, v1::VmSpec spec, uint64_t epoch);
+  // Its state is all zeros, and it does not run. See VmState for `last_window`.
+  Machine(const Identity& identity, v1::VmSpec spec, uint64_t epoch, Bytes last_window = {});
 
   const Identity& identity() const { return identity_; }
   const v1::VmSpec& spec() const { return spec_; }
@@ -43,6 +43,7 @@ class Machine {
   void finish_stop();
   // Applies to this process and to those of its devices.
   void hurry(Haste haste);
+  bool hurried() const { return haste_ != Haste::kShortTurns; }
 
   // What every request to a device starts as.
   wire::DeviceRequest request() const;

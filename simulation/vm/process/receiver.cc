@@ -5,20 +5,14 @@
 #include "simulation/vm/base/hash.h"
 
 namespace baton::sim {
-namespace {
 
 using handover::CorruptState;
-
-// Memory that a virtual host has not used lately comes at only 0.5 GB/s a thread.
-constexpr int kAllocatingThreads = 8;
-
-}  // namespace
 
 Receiver::Receiver(Machine& machine, hypervisor::AgentLink& agent, uint64_t attempt)
     : machine_(machine),
       agent_(agent),
       attempt_(attempt),
-      preallocator_(machine.state().shared().file(), machine.state().memory().boot_size(), kAllocatingThreads),
+      memory_(machine.state()),
       landed_(machine.devices().size()),
       told_(machine.devices().size()) {
   wire::DeviceRequest request;
@@ -28,7 +22,7 @@ Receiver::Receiver(Machine& machine, hypervisor::AgentLink& agent, uint64_t atte
 }
 
 void Receiver::catch_up() {
-  machine_.state().memory().hash_landed();
+  memory_.hash_now();
   // The answer lets the pause begin.
   machine_.hurry(Haste::kInPause);
 }
@@ -50,7 +44,7 @@ void Receiver::finish(const peer::Finish& finish) {
   }
   machine_.place(point);
   for (int device = 0; device < finish.stream_ends_size(); ++device) note_landed(device, finish.stream_ends(device));
-  memory_landed_ = true;
+  memory_landed_ = finished_ = true;
 }
 
 void Receiver::on_time() {
@@ -63,7 +57,8 @@ void Receiver::on_time() {
   report_loading();
   if (std::exchange(memory_landed_, false)) {
     agent_.flush();
-    machine_.state().memory().hash_landed();
+    // Only this thread has priority in a pause.
+    finished_ || machine_.hurried() ? memory_.hash_now() : memory_.hash_soon();
   }
 }
 

@@ -7,6 +7,7 @@
 #include "hypervisor/handover/backend.h"
 #include "hypervisor/ipc/agent_link.h"
 #include "simulation/vm/process/machine.h"
+#include "simulation/vm/process/memory_loader.h"
 
 namespace baton::sim {
 
@@ -32,12 +33,13 @@ class Receiver final : public handover::Receiver {
   Machine& machine_;
   hypervisor::AgentLink& agent_;
   const uint64_t attempt_;
-  Preallocator preallocator_;
+  MemoryLoader memory_;
 
   // For each device: how much of its stream has landed, and how much of that it has been told of.
   std::vector<uint64_t> landed_;
   std::vector<uint64_t> told_;
   bool memory_landed_ = false;
+  bool finished_ = false;
 };
 
 }  // namespace baton::sim

@@ -10,8 +10,8 @@
 int main(int argc, char** argv) {
   baton::answer_version_flag("baton-vm", argc, argv);
   using namespace baton::sim;
-  Arguments arguments = parse_arguments(argc, argv);
-  ignore_harmless_signals();
+  Arguments arguments = baton::hypervisor::parse_vm_arguments(argc, argv);
+  baton::hypervisor::ignore_harmless_signals();
   baton::hypervisor::AgentLink agent;
   std::optional<Identity> identity;
   std::optional<VmLoop> loop;

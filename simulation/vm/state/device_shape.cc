@@ -23,9 +23,9 @@ uint64_t most_initial_bytes(const v1::DeviceGroup& group) {
   return most;
 }
 
-DeviceShape::DeviceShape(const v1::DeviceGroup& group, uint64_t vm_seed, uint32_t device)
-    : dirty_bytes_per_s(group.behaviour().dirty_bytes_per_s()) {
-  const uint64_t seed = draw(key_for(vm_seed, Purpose::kDevices), device);
+DeviceShape::DeviceShape(const v1::DeviceGroup& group, const v1::GuestBehaviour& guest, uint32_t device)
+    : dirty_bytes_per_s(group.behaviour().dirty_bytes_per_s()), rhythm(guest) {
+  const uint64_t seed = draw(key_for(guest.seed(), Purpose::kDevices), device);
   parts[kInitial] = shape_for(most_initial_bytes(group), key_for(seed, Purpose::kInitial));
   parts[kBulk] = shape_for(group.state_bytes(), key_for(seed, Purpose::kBulk));
   parts[kFinal] = shape_for(group.final_bytes(), key_for(seed, Purpose::kFinal));
@@ -40,7 +40,7 @@ uint64_t DeviceShape::blocks_for(Part part, uint64_t bytes) const {
 std::vector<DeviceShape> device_shapes(const v1::VmSpec& spec) {
   std::vector<DeviceShape> shapes;
   for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) {
-    shapes.emplace_back(*group, spec.behaviour().seed(), static_cast<uint32_t>(shapes.size()));
+    shapes.emplace_back(*group, spec.behaviour(), static_cast<uint32_t>(shapes.size()));
   }
   return shapes;
 }

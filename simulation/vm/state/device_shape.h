@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "baton/v1/spec.pb.h"
+#include "simulation/model/rhythm.h"
 #include "simulation/vm/base/region.h"
 
 namespace baton::sim {
@@ -16,7 +17,7 @@ inline constexpr std::array kParts{kInitial, kBulk, kFinal};
 uint64_t most_initial_bytes(const v1::DeviceGroup& group);
 
 struct DeviceShape {
-  DeviceShape(const v1::DeviceGroup& group, uint64_t vm_seed, uint32_t device);
+  DeviceShape(const v1::DeviceGroup& group, const v1::GuestBehaviour& guest, uint32_t device);
 
   // Rounded up, and no more than the part has.
   uint64_t blocks_for(Part part, uint64_t bytes) const;
@@ -25,6 +26,7 @@ struct DeviceShape {
   std::array<RegionShape, kParts.size()> parts;
   uint64_t initial_blocks_at_boot;
   double dirty_bytes_per_s;
+  model::Rhythm rhythm;
 };
 
 std::vector<DeviceShape> device_shapes(const v1::VmSpec& spec);

@@ -26,7 +26,8 @@ DeviceState::DeviceState(const DeviceShape& shape, Descriptor file)
                   Keeping::kBytes) {}
 
 DeviceState::DeviceState(const DeviceShape& shape, std::unique_ptr<MemoryFile> file, Keeping keeping)
-    : file_(std::move(file)), writes_(shape.parts[kBulk], {0, shape.parts[kBulk].blocks}, shape.dirty_bytes_per_s, 0) {
+    : file_(std::move(file)),
+      writes_(shape.parts[kBulk], {0, shape.parts[kBulk].blocks}, shape.dirty_bytes_per_s, 0, shape.rhythm) {
   uint64_t offset = 0;
   uint64_t ledger = parts_size(shape, keeping);
   for (const RegionShape& part : shape.parts) {

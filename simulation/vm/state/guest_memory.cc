@@ -40,9 +40,10 @@ Run hot_set_of(const v1::VmSpec& spec) {
 GuestMemory::GuestMemory(const v1::VmSpec& spec, const hypervisor::SharedLayout* shared)
     : shared_(shared),
       ledger_(shape_of(spec).ledger_words()),
-      region_(shape_of(spec), ledger_, shared ? &shared->file() : nullptr, 0),
+      region_(shape_of(spec), ledger_.span(), shared ? &shared->file() : nullptr, 0),
       boot_pages_(boot_pages_of(spec)),
-      writes_(region_.shape(), hot_set_of(spec), spec.behaviour().dirty_bytes_per_s(), spec.behaviour().page_skew()) {}
+      writes_(region_.shape(), hot_set_of(spec), spec.behaviour().dirty_bytes_per_s(), spec.behaviour().page_skew(),
+              model::Rhythm(spec.behaviour())) {}
 
 void GuestMemory::boot() {
   region_.generate({1, boot_pages_ - 1}, 0);
@@ -94,7 +95,7 @@ void GuestMemory::track(bool tracking) {
 }
 
 // A page may land again while it is being hashed. Its bit is then set again, and so it is hashed again.
-void GuestMemory::hash_landed() {
+void GuestMemory::hash_landed(const std::function<void(Bytes)>& on_found) {
   std::vector<Run> runs;
   uint64_t pages = 0;
   shared_->landed().drain([&](size_t index, uint64_t word) {
@@ -106,6 +107,7 @@ void GuestMemory::hash_landed() {
     }
   });
   if (runs.empty()) return;
+  on_found(kPage * runs.back().end());
   in_parallel({0, runs.size()}, kPage * pages / runs.size(), [&](Run piece) {
     for (const Run run : std::span(runs).subspan(piece.first, piece.count)) {
       region_.rehash(run);

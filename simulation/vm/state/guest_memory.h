@@ -1,10 +1,11 @@
 // The guest's memory: its content, its writes, and the slots that an outside client uses.
 #pragma once
 
-#include <vector>
+#include <functional>
 
 #include "baton/sim.pb.h"
 #include "hypervisor/ipc/shared_layout.h"
+#include "hypervisor/ipc/zeroed_words.h"
 #include "simulation/vm/base/write_pattern.h"
 
 namespace baton::sim {
@@ -34,8 +35,8 @@ class GuestMemory {
 
   // Tracking starts and ends with no page dirty.
   void track(bool tracking);
-  // Hashes the pages that have landed since the last call.
-  void hash_landed();
+  // Hashes the pages that have landed since the last call. If there are any, it first says where the last one ends.
+  void hash_landed(const std::function<void(Bytes)>& on_found);
   // After the region was filled in some other way.
   void note_populated();
 
@@ -43,7 +44,7 @@ class GuestMemory {
   void on_written(uint64_t page);
 
   const hypervisor::SharedLayout* shared_;
-  std::vector<uint64_t> ledger_;
+  hypervisor::ZeroedWords ledger_;
   Region region_;
   uint64_t boot_pages_;
   WritePattern writes_;

@@ -7,10 +7,12 @@
 namespace baton::sim {
 namespace {
 
-std::unique_ptr<hypervisor::SharedLayout> share(const v1::VmSpec& spec, Keeping keeping) {
+std::unique_ptr<hypervisor::SharedLayout> share(const v1::VmSpec& spec, Keeping keeping, Bytes last_window) {
   if (spec.memory_bytes() == 0) throw std::invalid_argument("the VM has no memory; give it at least one page");
   if (keeping == Keeping::kDigestOnly) return nullptr;
-  return std::make_unique<hypervisor::SharedLayout>(hypervisor::sharing_of(spec));
+  vm::Sharing sharing = hypervisor::sharing_of(spec);
+  if (!last_window.none()) sharing.add_window_sizes(last_window.count());
+  return std::make_unique<hypervisor::SharedLayout>(sharing);
 }
 
 template <typename Value>
@@ -20,8 +22,11 @@ Value sum_over(const std::vector<const Region*>& regions, Value (Region::*measur
 
 }  // namespace
 
-VmState::VmState(const v1::VmSpec& spec, Keeping keeping)
-    : fold_rules_(spec), shared_(share(spec, keeping)), memory_(spec, shared_.get()), regions_{&memory_.region()} {
+VmState::VmState(const v1::VmSpec& spec, Keeping keeping, Bytes last_window)
+    : fold_rules_(spec),
+      shared_(share(spec, keeping, last_window)),
+      memory_(spec, shared_.get()),
+      regions_{&memory_.region()} {
   for (const DeviceShape& shape : fold_rules_.devices()) devices_.emplace_back(shape, keeping);
   for (const DeviceState& device : devices_) {
     for (const Part part : kParts) regions_.push_back(&device.region(part));

@@ -13,7 +13,8 @@ namespace baton::sim {
 class VmState {
  public:
   // All zeros. Throws if the spec is unusable, or its memory cannot be mapped.
-  VmState(const v1::VmSpec& spec, Keeping keeping);
+  // The shared memory may have one more window than the devices need, for a real guest's own stream.
+  VmState(const v1::VmSpec& spec, Keeping keeping, Bytes last_window = {});
 
   const FoldRules& fold_rules() const { return fold_rules_; }
   const hypervisor::SharedLayout& shared() const { return *shared_; }

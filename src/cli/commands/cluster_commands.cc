@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "cli/commands/commands.h"
 #include "cli/output/table.h"
+#include "qemu/machine/probe.h"
 #include "security/authority.h"
 #include "security/pass.h"
 #include "security/trust.h"
@@ -27,6 +28,12 @@ std::vector<std::string> start_for_the_first_time(LocalCluster& cluster) {
   }
 }
 
+std::string try_real_guests() try {
+  return describe(qemu::probe(qemu::Accelerator::kBest));
+} catch (const std::runtime_error& error) {
+  throw Error(Exit::kFailed, fmt::format("this machine cannot run real guests: {}", error.what()));
+}
+
 void up(Context& context, const ClusterShape& shape, bool shape_given) {
   const std::string& dir = context.flags.dir;
   const Descriptor lock = LocalCluster::lock(dir);
@@ -36,6 +43,7 @@ void up(Context& context, const ClusterShape& shape, bool shape_given) {
                                             "these flags, or 'baton down' first, or use another --dir",
                                             dir));
   }
+  const std::string real_guests = shape.images.empty() ? "" : try_real_guests();
   LocalCluster cluster = exists ? LocalCluster::open(dir) : LocalCluster::create(dir, shape);
   const std::vector<std::string> started = exists ? cluster.start() : start_for_the_first_time(cluster);
 
@@ -45,6 +53,7 @@ void up(Context& context, const ClusterShape& shape, bool shape_given) {
       {"Directory", cluster.dir()},
       {"Controllers", absl::StrJoin(access.controllers, ",")},
       {"Web page", "run 'baton web' for a link"},
+      {"Real guests", real_guests},
   });
   const nlohmann::ordered_json json{{"started", started},
                                     {"dir", cluster.dir()},
@@ -74,6 +83,13 @@ void add_up(CLI::App& app, Context& context) {
       ->capture_default_str();
   command.add_option("--device-slots", shape.device_slots, "How many devices a host has room for, of all models");
   command.add_option("--legacy-hosts", shape.legacy_hosts, "The last so many hosts speak only the legacy protocol");
+  CLI::Option* images =
+      command.add_option("--images", shape.images, "Run real guests, whose images are in this folder")
+          ->type_name("DIR")
+          ->check(CLI::Validator(CLI::ExistingDirectory).description(""));
+  settings::add_list(command, "--bridge", shape.bridges, "The bridges that they may have NICs on",
+                     settings::problem_with_name)
+      ->needs(images);
 }
 
 void add_down(CLI::App& app, Context& context) {

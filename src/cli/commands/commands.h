@@ -30,8 +30,13 @@ void add_rack_commands(CLI::App& app, Context& context);
 // host cordon, uncordon, undrain and safe-to-reboot.
 void add_cordon_commands(CLI::App& host, Context& context);
 void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend);
+void add_vm_set_command(CLI::App& vm, Context& context);
 // vm write and vm read.
 void add_guest_commands(CLI::App& vm, Context& context);
+// Throws unless that is the cluster that the command is meant for.
+LocalCluster open_local_cluster(Context& context);
+// vm console, stop and start.
+void add_real_guest_commands(CLI::App& vm, Context& context);
 // migrate and migration.
 void add_migration_commands(CLI::App& app, Context& context);
 void add_drain_commands(CLI::App& app, Context& context);

@@ -45,6 +45,12 @@ Words values_of(const CLI::Option& option, Context& context) {
     if (name == "RACK" || name == "--rack") return names_listed_by<v1::ListRacksRequest>(context);
     if (name == "VM" || name == "--vm") return names_listed_by<v1::ListVmsRequest>(context);
     if (name == "DRAIN" || name == "--drain") return names_listed_by<v1::ListDrainsRequest>(context);
+    if (name == "ROLLOUT") {
+      const auto listed = context.client().call(&Stub::ListRollouts, v1::Page{});
+      Words names;
+      for (const v1::Rollout& rollout : listed.rollouts()) names.push_back(rollout.name());
+      return names;
+    }
     if (name == "MIGRATION") return names_listed_by<v1::ListMigrationsRequest>(context);
   } catch (const Error&) {
     // Commands and flags can be completed without a cluster.

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "cli/commands/commands.h"
+#include "cli/commands/policy_flags.h"
 #include "cli/commands/reboot_check.h"
 #include "cli/output/screen.h"
 
@@ -117,6 +118,13 @@ void add_limits(CLI::App& command, v1::DrainLimits& limits) {
       "The most that its migrations may send together, such as 10Gbit/s");
   const auto set_at_once = [&] { limits.set_at_once(true); };
   command.add_flag_callback("--at-once", set_at_once, "Start that many whatever the links can carry")->needs(parallel);
+  command.add_flag_callback(
+      "--wait-for-room", [&] { limits.set_wait_for_room(true); }, "Do not end while a VM lacks only room");
+  const auto set_time_limit = [&](Duration limit) {
+    if (limit < 1ms) throw CLI::ValidationError("--time-limit", "it must be at least 1 ms");
+    limits.set_time_limit_ms(to_ms(limit));
+  };
+  add_duration(command, "--time-limit", set_time_limit, "After this long, cancel its migrations and end it");
 }
 
 void add_start_flags(CLI::App& command, StartArguments& arguments) {
@@ -132,6 +140,7 @@ void add_start_flags(CLI::App& command, StartArguments& arguments) {
   add_text(command, "--reason", request.mutable_reason(), "Why, for whoever meets its cordon")->type_name("TEXT");
   add_limits(command, *request.mutable_limits());
   add_settings(command, *request.mutable_settings());
+  add_overrides(command, [&] { return request.mutable_overrides(); });
 }
 
 void add_list(CLI::App& drain, Context& context) {

@@ -47,7 +47,7 @@ void add_settings(CLI::App& command, v1::Settings& settings) {
       "The longest that a guest may be paused (default 300ms)");
   add_duration(
       command, "--deadline", [&](Duration deadline) { settings.set_deadline_ms(to_ms(deadline)); },
-      "For one migration, from when it leaves the queue (default 2m)");
+      "For one migration, from when it leaves the queue (default: from its size, and at least 2m)");
   command
       .add_option_function<uint32_t>(
           "--max-throttle", [&](uint32_t percent) { settings.set_max_throttle_percent(percent); },

@@ -6,6 +6,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/local/guest.h"
+#include "hypervisor/backends.h"
 
 namespace baton::cli {
 namespace {
@@ -23,15 +24,12 @@ struct SlotArguments {
 std::string ask(Context& context, const SlotArguments& arguments, const std::string& request) {
   const Duration patience = context.flags.timeout;
   if (!arguments.run_dir.empty()) return ask_guest(arguments.run_dir + "/" + arguments.vm, request, patience);
-  const LocalCluster cluster = LocalCluster::open(context.flags.dir);
-  // Another cluster may have a host and a VM of the same names as this machine's.
-  if (!context.flags.controllers.empty() && context.client().get(&Stub::GetCluster, "").id() != cluster.id()) {
-    throw Error(Exit::kBadInput,
-                "--controllers names another cluster than this machine's; on the VM's host, give --run-dir");
-  }
+  const LocalCluster cluster = open_local_cluster(context);
   const Time give_up = std::chrono::steady_clock::now() + patience;
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
     const v1::Vm vm = context.client().get(&Stub::GetVm, arguments.vm);
+    if (hypervisor::is_real_guest(vm.spec()))
+      throw Error(Exit::kRefused, vm.name() + " is a real guest; use 'baton vm console'");
     try {
       return ask_guest(cluster.run_dir(vm.host()) / vm.name(), request, patience);
     } catch (const Error& error) {
@@ -76,6 +74,16 @@ void add_read(CLI::App& vm, Context& context) {
 }
 
 }  // namespace
+
+LocalCluster open_local_cluster(Context& context) {
+  LocalCluster cluster = LocalCluster::open(context.flags.dir);
+  // Another cluster may have a host and a VM of the same names as this machine's.
+  if (!context.flags.controllers.empty() && context.client().get(&Stub::GetCluster, "").id() != cluster.id()) {
+    throw Error(Exit::kBadInput,
+                "--controllers names another cluster than this machine's; on the VM's host, give --run-dir");
+  }
+  return cluster;
+}
 
 void add_guest_commands(CLI::App& vm, Context& context) {
   add_write(vm, context);

@@ -20,6 +20,7 @@ void add_list(CLI::App& host, Context& context) {
   add_selector(command, *arguments.request.mutable_selector());
   command.add_flag_callback(
       "--cordoned", [&] { arguments.request.set_only_cordoned(true); }, "Only those that have a cordon");
+  add_states(command, *v1::Host::State_descriptor(), *arguments.request.mutable_states());
   add_limit(command, arguments.limit);
 }
 

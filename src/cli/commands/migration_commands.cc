@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "cli/commands/commands.h"
+#include "cli/commands/policy_flags.h"
 #include "cli/output/explain.h"
 
 namespace baton::cli {
@@ -50,6 +51,10 @@ void add_migrate(CLI::App& app, Context& context) {
   add_text(command, "VM", arguments.request.mutable_vm(), "Its name")->required();
   add_text(command, "--to", arguments.request.mutable_destination(), "The destination (default: any that fits)");
   add_settings(command, *arguments.request.mutable_settings());
+  command.add_option_function<int32_t>(
+      "--priority", [&](int32_t priority) { arguments.request.set_priority(priority); },
+      "Added to the VM's own. The higher passes other moves, from -1000 to 1000 (default 0)");
+  add_overrides(command, [&] { return arguments.request.mutable_overrides(); });
   command.add_flag("--no-wait", arguments.no_wait, "Return as soon as it is accepted");
 }
 
@@ -145,7 +150,7 @@ void add_cancel(CLI::App& migration, Context& context) {
 }
 
 void set(Context& context, v1::UpdateMigrationRequest request) {
-  if (request.settings().ByteSizeLong() == 0) {
+  if (request.settings().ByteSizeLong() == 0 && !request.overrides().emergency()) {
     throw Error(Exit::kBadInput, "say what to change: --pause-budget, --deadline, --max-throttle or --max-guest-loss");
   }
   request.set_name(resolve(context, request.name()));
@@ -159,6 +164,7 @@ void add_set(CLI::App& migration, Context& context) {
   auto& request = on_run<Request>(command, [&](const Request& given) { set(context, given); });
   add_name(command, request.mutable_name())->required();
   add_settings(command, *request.mutable_settings());
+  add_overrides(command, [&] { return request.mutable_overrides(); });
 }
 
 void watch(Context& context, const v1::MigrationFilter& filter) {

@@ -7,6 +7,9 @@
 
 #include "cli/commands/backend_flags.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/policy_flags.h"
+#include "cli/local/real_guest_flags.h"
+#include "hypervisor/backends.h"
 
 namespace baton::cli {
 namespace {
@@ -14,13 +17,13 @@ namespace {
 struct CreateArguments {
   std::string file;
   VmGroup group;
+  std::optional<Bytes> memory;
   v1::DeviceGroup devices;
   bool no_wait = false;
   bool name_is_new = false;
 
   // The defaults of docs/workloads.md.
   CreateArguments() {
-    group.spec.set_memory_bytes((64_MiB).count());
     devices.set_model("a1");
     devices.set_initial_bytes((1_MiB).count());
     devices.set_final_bytes((4_KiB).count());
@@ -37,6 +40,9 @@ std::vector<VmGroup> groups_of(CreateArguments arguments, const BackendFlags& ba
   }
   if (arguments.group.name.empty()) throw Error(Exit::kBadInput, "give the VM a name, or describe VMs with --file");
   if (arguments.devices.count() != 0) *arguments.group.spec.add_devices() = arguments.devices;
+  complete_real_guest(arguments.group);
+  v1::VmSpec& spec = arguments.group.spec;
+  spec.set_memory_bytes(arguments.memory.value_or(hypervisor::is_real_guest(spec) ? 1_GiB : 64_MiB).count());
   backend.complete(arguments.group);
   return {arguments.group};
 }
@@ -146,10 +152,13 @@ double to_fractional_ms(Duration duration) {
   return to_seconds(duration) * 1000;
 }
 
-void add_guest_flags(CLI::App& command, v1::VmSpec& spec) {
-  add_text(command, "--backend", spec.mutable_backend(), "What runs it (default simulated)");
+void add_guest_flags(CLI::App& command, CreateArguments& arguments) {
+  v1::VmSpec& spec = arguments.group.spec;
+  add_text(command, "--backend", spec.mutable_backend(),
+           "What runs it: simulated, or qemu if it has a --disk or a --kernel");
   add_size(
-      command, "--memory", [&](Bytes size) { spec.set_memory_bytes(size.count()); }, "Default 64MiB");
+      command, "--memory", [&](Bytes size) { arguments.memory = size; }, "Default 64MiB, or 1GiB for a real guest");
+  add_real_guest_flags(command, spec);
 }
 
 // Returns --devices, which the others need.
@@ -170,7 +179,8 @@ CLI::Option& add_device_flags(CLI::App& command, v1::DeviceGroup& devices) {
 
 void add_create(CLI::App& vm, Context& context, BackendFlags& backend) {
   CLI::App& command = add_command(vm, "create", "Create VMs, and wait until they run",
-                                  {"baton vm create web --count 4 --on host-0 --memory 256MiB --dirty 4MiB/s",
+                                  {"baton vm create db --disk db.qcow2 --memory 2GiB --vcpus 2 --nic br0",
+                                   "baton vm create web --count 4 --on host-0 --memory 256MiB --dirty 4MiB/s",
                                    "baton vm create trainer --devices 8 --load 80ms --regrow 512KiB --regrow-times 2",
                                    "baton vm create --file workloads/smoke.toml --on host-0"});
   auto& arguments =
@@ -178,8 +188,9 @@ void add_create(CLI::App& vm, Context& context, BackendFlags& backend) {
   add_text(command, "NAME", &arguments.group.name, "Its name");
   command.add_option("--count", arguments.group.count, "Create NAME-0, NAME-1, ...")
       ->check(CLI::Range(1U, kMostVmsInGroup).description(""));
-  add_guest_flags(command, arguments.group.spec);
+  add_guest_flags(command, arguments);
   backend.add_to(command, add_device_flags(command, arguments.devices));
+  add_policy_flags(command, arguments.group.policy);
   CLI::Option* file =
       command.add_option("-f,--file", arguments.file, "Instead of all those: a workload's [[vms]] tables")
           ->type_name("FILE");
@@ -305,11 +316,14 @@ void await_effect(const std::string& what, const std::function<bool()>& settled,
 }
 
 void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend) {
-  CLI::App& vm = add_command(app, "vm", "Create, list, show and delete VMs; write to and read from a guest",
+  CLI::App& vm = add_command(app, "vm", "Create, list, show, stop, start and delete VMs; talk to a guest",
                              {"baton vm create web --count 4", "baton vm list"});
   vm.require_subcommand(1);
   add_create(vm, context, backend);
-  for (const auto add : {add_list, add_show, add_delete, add_unrecorded_commands, add_guest_commands}) add(vm, context);
+  add_vm_set_command(vm, context);
+  for (const auto add :
+       {add_list, add_show, add_delete, add_real_guest_commands, add_unrecorded_commands, add_guest_commands})
+    add(vm, context);
 }
 
 }  // namespace baton::cli

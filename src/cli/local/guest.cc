@@ -14,30 +14,27 @@
 #include "cli/error.h"
 
 namespace baton::cli {
-namespace {
 
-Descriptor connect_to_guest(const std::filesystem::path& vm_dir, Duration patience) {
+Descriptor dial(const std::filesystem::path& vm_dir, const char* name) {
   // Through a descriptor, because a socket's address holds only 107 characters of path.
   const Descriptor dir(::open(vm_dir.c_str(), O_PATH | O_CLOEXEC));
   Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(address.sun_path, "/proc/self/fd/{}/guest.sock", dir.get());
+  fmt::format_to(address.sun_path, "/proc/self/fd/{}/{}", dir.get(), name);
   if (!dir || ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
     const int error = errno;
     throw Error(error == EACCES ? Exit::kNotAllowed : Exit::kRefused,
                 fmt::format("cannot reach a guest in {}: {}. Run this on the VM's host, as the agent's user",
                             vm_dir.string(), std::strerror(error)));
   }
-  const timeval timeout = absl::ToTimeval(absl::FromChrono(patience));
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
   return socket;
 }
 
-}  // namespace
-
 std::string ask_guest(const std::filesystem::path& vm_dir, const std::string& request, Duration patience) {
   constexpr size_t kLongestAnswer = 4096;
-  const Descriptor socket = connect_to_guest(vm_dir, patience);
+  const Descriptor socket = dial(vm_dir, "guest.sock");
+  const timeval timeout = absl::ToTimeval(absl::FromChrono(patience));
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
   const std::string line = request + "\n";
   ::send(socket.get(), line.data(), line.size(), MSG_NOSIGNAL);
 

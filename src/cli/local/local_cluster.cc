@@ -15,6 +15,7 @@
 
 #include "base/system_error.h"
 #include "cli/error.h"
+#include "qemu/settings/settings.h"
 #include "security/authority.h"
 #include "storage/folder/folder.h"
 
@@ -93,6 +94,9 @@ void LocalCluster::plan(const ClusterShape& shape) {
   FreePorts ports(dir_);
   plan_controllers(shape, plan_store(shape, ports), ports);
   plan_hosts(shape, ports);
+  if (shape.images.empty()) return;
+  provide_storage();
+  fs::create_directory_symlink(fs::canonical(shape.images), dir_ / kStorage / qemu::kImageFolder);
 }
 
 std::string LocalCluster::certify(security::Role role, const std::string& name) const {
@@ -156,6 +160,8 @@ void LocalCluster::plan_hosts(const ClusterShape& shape, FreePorts& ports) {
     };
     if (shape.memory) add_limit("--memory", fmt::format("{}B", shape.memory->count()));
     if (shape.device_slots != 0) add_limit("--device-slots", std::to_string(shape.device_slots));
+    if (!shape.images.empty()) add_limit("--qemu", "auto");
+    for (const std::string& bridge : shape.bridges) add_limit("--bridge", bridge);
   }
 }
 

@@ -34,6 +34,9 @@ struct ClusterShape {
   unsigned device_slots = 0;
   unsigned controllers = 1;
   unsigned store_members = 1;
+  // The user's own folder of images, which is never deleted. With one, the hosts run real guests, on these bridges.
+  std::filesystem::path images;
+  std::vector<std::string> bridges;
 };
 
 class LocalCluster {

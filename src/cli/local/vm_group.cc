@@ -34,6 +34,7 @@ std::vector<v1::CreateVmRequest> requests_for(const VmGroup& group, const std::v
     v1::CreateVmRequest& request = requests[i];
     request.set_name(group.count ? group.name + "-" + std::to_string(i) : group.name);
     *request.mutable_spec() = group.spec;
+    if (group.policy.ByteSizeLong() > 0) *request.mutable_policy() = group.policy;
     if (group.vary) group.vary(*request.mutable_spec(), random);
     if (!hosts.empty()) request.set_host(hosts[group.host_skew > 0 ? skewed(random) : i % hosts.size()]);
     if (!hosts.empty() && request.host() != group.on) request.set_host_group(group.on);

@@ -25,6 +25,7 @@ struct VmGroup {
   uint64_t seed = 1;
   double host_skew = 0;
   v1::VmSpec spec;
+  v1::VmPolicy policy;
   // If set, it changes each VM's copy of the spec.
   Variety vary;
 };

@@ -4,6 +4,10 @@
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
+#include <cmath>
+
+#include "base/units.h"
+#include "cli/output/policy_views.h"
 #include "cli/output/table.h"
 #include "cli/output/views.h"
 
@@ -55,6 +59,12 @@ std::string summary(const v1::RolloutLimits& limits) {
   return text + ", halts at " + counted(limits.max_failures(), "failure");
 }
 
+std::string time_left(const v1::Rollout& rollout) {
+  if (rollout.state() != v1::Rollout::RUNNING) return "";
+  return rollout.has_seconds_left() ? "about " + to_string(from_seconds(std::ceil(rollout.seconds_left())))
+                                    : "not known";
+}
+
 }  // namespace
 
 bool is_over(const v1::Rollout& rollout) {
@@ -77,6 +87,8 @@ std::string details(const v1::Rollout& rollout) {
   std::string text = labelled({{"Rollout", rollout.name()},
                                {"State", state_of(rollout)},
                                {"Hosts", summary(rollout.counts())},
+                               {"Time left", time_left(rollout)},
+                               {"Overrides", cli::summary(rollout.overrides())},
                                {"Limits", summary(rollout.limits())},
                                {"Spare room", fmt::format("{:.1f}%", rollout.spare_percent())},
                                {"Waiting for", rollout.waiting_for()}});

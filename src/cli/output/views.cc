@@ -12,6 +12,8 @@
 
 #include "base/bit_rate.h"
 #include "base/units.h"
+#include "cli/output/policy_views.h"
+#include "cli/output/real_guest_views.h"
 #include "cli/output/table.h"
 #include "hypervisor/backends.h"
 
@@ -206,7 +208,13 @@ std::string limits_of(const v1::DrainLimits& limits) {
   if (limits.per_host() != 0) parts.push_back(fmt::format("{} a host", limits.per_host()));
   if (limits.per_rack() != 0) parts.push_back(fmt::format("{} a rack", limits.per_rack()));
   if (limits.at_once()) parts.emplace_back("whatever the links can carry");
+  if (limits.wait_for_room()) parts.emplace_back("waits for room");
+  if (limits.time_limit_ms() != 0) parts.push_back("ends after " + baton::to_string(from_ms(limits.time_limit_ms())));
   return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string planned_move_of(const v1::PlannedMove& move) {
+  return move.cause() + (move.not_before() == 0 ? "" : ", not before " + moment(move.not_before()));
 }
 
 std::string attempt_details(const v1::Progress& progress) {
@@ -283,12 +291,13 @@ bool is_over(const v1::Drain& drain) {
 
 std::string table(std::span<const v1::Host> hosts) {
   Table table({"NAME", "STATE", "RACK", "VMS", "SLOTS", "REBOOT", "PROTOCOL", "MEMORY", "DEVICES", "LABELS", "CORDONS",
-               "VERSION"});
+               "VERSION", "LACKS"});
   for (const v1::Host& host : hosts) {
     const v1::HostSpec& spec = host.spec();
     table.add({spec.name(), state_of(host), spec.rack(), to_string(host.vms()), to_string(spec.vm_slots()),
                host.safe_to_reboot() ? "safe" : "unsafe", word(spec.protocol()), memory_in_brief(host),
-               devices_in_brief(host), joined(pairs(spec.labels())), cordons_in_brief(host), version_of(spec)});
+               devices_in_brief(host), joined(pairs(spec.labels())), cordons_in_brief(host), version_of(spec),
+               joined(spec.lacks())});
   }
   return table.text();
 }
@@ -374,6 +383,8 @@ std::string details(const v1::Host& host) {
       {"Cap", link_rate(host.link().cap_bytes_per_s())},
       {"Protocol", word(spec.protocol())},
       {"Backends", joined(hypervisor::backends_of(spec))},
+      {"Features", fmt::format("{}", fmt::join(spec.features(), " "))},
+      {"Lacks", joined(spec.lacks())},
       {"Slots", fmt::format("{} in use and {} reserved, of {}", host.vms(), host.reserved_slots(), spec.vm_slots())},
       {"Memory", usage(host.used_memory_bytes(), limit_of(spec.memory_bytes()), size)},
       {"Devices", devices_in_full(host)},
@@ -393,7 +404,13 @@ std::string details(const v1::Vm& vm) {
       {"Earlier journals", vm.earlier_journals() == 0 ? "" : to_string(vm.earlier_journals())},
       {"Etag", vm.etag()},
       {"Migration", vm.migration()},
+      {"Policy", summary(vm.policy())},
+      {"Planned move", planned_move_of(vm.planned_move())},
       {"Memory", size(vm.spec().memory_bytes())},
+      {"Machine", machine_of(vm.spec())},
+      {"Kernel", vm.spec().qemu().kernel()},
+      {"Disks", disks_of(vm.spec().qemu())},
+      {"NICs", nics_of(vm)},
   });
   if (vm.spec().devices().empty()) return text;
   Table devices({"DEVICES", "MODEL", "INITIAL", "BULK", "FINAL", "REGROWS"});
@@ -419,6 +436,8 @@ std::string details(const v1::Migration& migration) {
       {is_over(migration) ? "Failure" : "Last attempt", reason_of(migration.failure())},
       {"Advice", migration.failure().advice()},
       {"Settings", settings_of(migration.settings())},
+      {"Priority", migration.priority() == 0 ? "" : to_string(migration.priority())},
+      {"Overrides", summary(migration.overrides())},
       {"Started", moment(migration.started_at())},
       {"Took", span_between(migration.started_at(), migration.finished_at())},
       {"Attempts", to_string(migration.attempts())},
@@ -447,6 +466,7 @@ std::string details(const v1::Drain& drain) {
       {"Limits", limits_of(drain.limits())},
       {"Cap", link_rate(drain.limits().cap_bytes_per_s())},
       {"Settings", settings_of(drain.settings())},
+      {"Overrides", summary(drain.overrides())},
       {"Started", moment(drain.created_at())},
       {"Took", span_between(drain.created_at(), drain.finished_at())},
   });

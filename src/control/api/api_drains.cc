@@ -2,6 +2,7 @@
 #include "control/bandwidth/bandwidth.h"
 #include "control/drain/cordons.h"
 #include "control/drain/start.h"
+#include "control/migrations/vm_policy.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/paging.h"
@@ -14,6 +15,7 @@ namespace {
 
 // Every answer about a drain repeats its selector.
 constexpr size_t kLargestSelector = 1 << 20;
+constexpr Duration kLongestTimeLimit = 365 * 24h;
 
 // A host that comes to match a finished drain gets its cordon, but keeps its VMs.
 std::string advice_on_latecomers(const Cordon& cordon, const Fleet& fleet) {
@@ -74,8 +76,10 @@ absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, 
   absl::StatusOr<NewDrain> drain = plan_drain(request, caller, context);
   if (!drain.ok()) return drain.status();
   const Names& hosts = drain->hosts;
-  Calls::Write write{
-      .transaction = std::move(drain->transaction), .names = {drain->name}, .about = {hosts.begin(), hosts.end()}};
+  Calls::Write write{.transaction = std::move(drain->transaction),
+                     .names = {drain->name},
+                     .about = {hosts.begin(), hosts.end()},
+                     .detail = describe(request.overrides())};
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
   if (absl::Status status = yield_to_later_calls(write, halt_of(hosts), seen, context.fleet); !status.ok())
     return status;
@@ -141,6 +145,9 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
   if (request.selector().ByteSizeLong() > kLargestSelector) {
     status.Update(absl::InvalidArgumentError("the selector takes more than 1 MiB; select by rack or by label"));
   }
+  if (request.limits().time_limit_ms() > to_ms(kLongestTimeLimit)) {
+    status.Update(absl::InvalidArgumentError("the time limit may be a year at most"));
+  }
   if (!status.ok()) return reply(status);
   if (request.dry_run()) {
     return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Drain> {
@@ -172,7 +179,10 @@ void Api::list_drains(v1::ListDrainsRequest request, Reply<v1::ListDrainsRespons
       bytes.count(*response.add_drains() = parts_.views.of(drain));
       return true;
     };
-    response.set_next_page_token(fill_page(fleet.drains(), request.page(), add, bytes));
+    const auto is_unfinished = [](int state) { return state == v1::Drain::RUNNING || state == v1::Drain::PAUSED; };
+    response.set_next_page_token(!request.states().empty() && std::ranges::all_of(request.states(), is_unfinished)
+                                     ? fill_page(fleet.unfinished_drains(), request.page(), add, bytes)
+                                     : fill_page(fleet.drains(), request.page(), add, bytes));
     return response;
   });
 }

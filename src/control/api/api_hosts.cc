@@ -22,6 +22,14 @@ bool is_listed(const Host& host, const Reports& reports) {
   return !host.retired() || reports.refused_agent(host.name);
 }
 
+// An index that has every match, or null.
+const Names* candidates(const v1::ListHostsRequest& request, const Fleet& fleet) {
+  if (const Cordon* cordon = fleet.cordon(request.cordon())) return &cordon->hosts;
+  if (request.states().empty() || std::ranges::count(request.states(), v1::Host::UP) > 0) return nullptr;
+  const bool only_fenced = std::ranges::count(request.states(), v1::Host::FENCED) == request.states_size();
+  return only_fenced ? &fleet.fenced_hosts() : &fleet.hosts_not_up();
+}
+
 absl::StatusOr<Names> hosts_to_list(const v1::ListHostsRequest& request, const Parts& parts) {
   const Fleet& fleet = parts.context.fleet;
   if (!request.strict()) return matching_hosts(request.selector(), fleet);
@@ -118,11 +126,16 @@ void Api::list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> 
       const bool by_cordon = request.only_cordoned() || !request.cordon().empty();
       if (by_cordon && (host->retired() || !host->cordoned())) return false;
       if (!request.cordon().empty() && !has_cordon(*host, request.cordon())) return false;
+      if (!request.states().empty() && std::ranges::count(request.states(), Views::state_of(*host)) == 0) return false;
       bytes.count(*response.add_hosts() = parts_.views.of(*host));
       return true;
     };
     if (request.selector().ByteSizeLong() == 0) {
-      response.set_next_page_token(fill_page(fleet.hosts(), request.page(), add, bytes));
+      const auto fill_from = [&](const auto& candidates) { return fill_page(candidates, request.page(), add, bytes); };
+      const Names* few = candidates(request, fleet);
+      response.set_next_page_token(few                       ? fill_from(*few)
+                                   : request.only_cordoned() ? fill_from(fleet.cordoned_hosts())
+                                                             : fill_from(fleet.hosts()));
       return response;
     }
     const absl::StatusOr<Names> hosts = hosts_to_list(request, parts_);

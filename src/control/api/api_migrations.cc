@@ -1,6 +1,8 @@
 // The API's calls on migrations. They record what is wanted, and the planner acts on it.
 #include "control/api/selection.h"
+#include "control/migrations/vm_policy.h"
 #include "control/parts.h"
+#include "control/requests/checks.h"
 #include "control/requests/etags.h"
 #include "control/requests/paging.h"
 #include "control/requests/validation.h"
@@ -38,13 +40,15 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRe
   if (fleet.unfinished_migrations().size() >= size_t{10} * parts.context.options.fleet_limit + 1000) {
     return overloaded("migrations in its queue");
   }
-  cluster::MigrationRecord migration = new_migration(parts.context, *vm, with_defaults(request.settings()));
+  cluster::MigrationRecord migration =
+      new_migration(parts.context, *vm, with_defaults(request.settings()), request.overrides());
+  migration.set_asked_priority(request.priority());
+  apply_policy(migration, vm->record.policy());
   if (!request.destination().empty()) {
     if (request.destination() == vm->record.owner()) {
       return refused("VM {} is already on host {}; choose another", vm->name, vm->record.owner());
     }
-    const Need need = Need::to_migrate(*vm);
-    const auto destination = usable_host(request.destination(), need, fleet, parts.placement);
+    const auto destination = usable_host(request.destination(), Wish::to_migrate(*vm, fleet), fleet, parts.placement);
     if (!destination.ok()) return destination.status();
     migration.set_pinned(true);
     migration.mutable_migration()->set_destination(request.destination());
@@ -54,7 +58,8 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRe
   cluster::VmRecord record = vm->record;
   record.set_migration(name);
   const Calls::Subjects subjects{"place of " + vm->name};
-  Calls::Write write{.names = {name}, .about = {vm->name}, .decides = {subjects}};
+  Calls::Write write{
+      .names = {name}, .about = {vm->name}, .detail = describe(request.overrides()), .decides = {subjects}};
   swap_in(write.transaction, keys::kMigration + name, 0, migration);
   swap_in(write.transaction, vm->record, vm->revision, record);
   return unless_overtaken(std::move(write), subjects, seen, fleet);
@@ -116,7 +121,10 @@ bool loosens(const v1::Settings& change, const v1::Settings& before) {
 }  // namespace
 
 void Api::start_migration(const Caller& caller, v1::StartMigrationRequest request, Reply<v1::Migration> reply) {
-  if (absl::Status status = validate(request.settings()); !status.ok()) return reply(status);
+  Checks checks;
+  checks.also(validate(request.settings()));
+  checks.within("priority", request.priority(), -kHighestPriority, kHighestPriority);
+  if (!checks.status().ok()) return reply(checks.status());
   parts_.calls.change(
       {caller, "StartMigration", request}, std::move(reply), [this, request] { return plan_start(parts_, request); },
       [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
@@ -191,18 +199,27 @@ void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest requ
     if (is_failing(migration, vm.record)) {
       return refused("migration {} is cleaning up; once it has failed, start another", request.name());
     }
+    if (request.settings().has_deadline_ms()) migration.clear_sent_at_default_deadline();
     v1::Settings& settings = *migration.mutable_migration()->mutable_settings();
     if (vm.record.has_attempt() && loosens(request.settings(), settings))
       migration.set_loosened_in(migration.attempt());
-    if (!migration.retuned()) *migration.mutable_first_settings() = settings;
+    if (!migration.has_first_settings()) *migration.mutable_first_settings() = settings;
     settings.MergeFrom(request.settings());
     settings.DiscardUnknownFields();
     migration.set_retuned(true);
-    return absl::OkStatus();
+    if (request.has_overrides()) migration.mutable_migration()->mutable_overrides()->MergeFrom(request.overrides());
+    apply_policy(migration, vm.record.policy());
+    if (!loosens(request.settings(), migration.migration().settings())) return absl::OkStatus();
+    return refused("VM {} has a stricter budget of its own; change that with `baton vm set`, or add --override-budget",
+                   vm.name);
   };
   parts_.calls.change(
       {caller, "UpdateMigration", request}, std::move(reply),
-      [this, request, retune] { return plan_amend(parts_.context, request.name(), request.etag(), retune); },
+      [this, request, retune] {
+        absl::StatusOr<Calls::Write> write = plan_amend(parts_.context, request.name(), request.etag(), retune);
+        if (write.ok()) write->detail = describe(request.overrides());
+        return write;
+      },
       [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
 }
 

@@ -2,6 +2,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "control/drain/cordons.h"
+#include "control/migrations/vm_policy.h"
 #include "control/parts.h"
 #include "control/requests/checks.h"
 #include "control/requests/etags.h"
@@ -77,6 +78,7 @@ v1::Rollout describe_rollout(const v1::StartRolloutRequest& request) {
   *rollout.mutable_limits() = request.limits();
   rollout.mutable_limits()->set_max_failures(std::max(request.limits().max_failures(), 1u));
   *rollout.mutable_settings() = with_defaults(request.settings());
+  if (request.has_overrides()) *rollout.mutable_overrides() = request.overrides();
   return rollout;
 }
 
@@ -84,7 +86,8 @@ bool ask_the_same(const v1::Rollout& left, const v1::Rollout& right) {
   using google::protobuf::util::MessageDifferencer;
   return MessageDifferencer::Equals(left.selector(), right.selector()) &&
          MessageDifferencer::Equals(left.limits(), right.limits()) &&
-         MessageDifferencer::Equals(left.settings(), right.settings());
+         MessageDifferencer::Equals(left.settings(), right.settings()) &&
+         MessageDifferencer::Equals(left.overrides(), right.overrides());
 }
 
 absl::StatusOr<Names> hosts_to_maintain(Parts& parts, const v1::StartRolloutRequest& request) {
@@ -125,8 +128,12 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartRolloutRequ
   if (!hosts.ok()) return hosts.status();
   record.mutable_rollout()->set_created_at(context.wall_ms());
   record.set_generation(context.store.position().generation());
-  Calls::Write write{
-      .names = {request.name()}, .about = {hosts->begin(), hosts->end()}, .decides = {state_of_rollouts()}};
+  record.set_started_at(context.clock.now_ms());
+  record.set_resumed_at(record.started_at());
+  Calls::Write write{.names = {request.name()},
+                     .about = {hosts->begin(), hosts->end()},
+                     .detail = describe(request.overrides()),
+                     .decides = {state_of_rollouts()}};
   swap_in(write.transaction, keys::kRollout + request.name(), 0, record);
   return unless_overtaken(std::move(write), state_of_rollouts(), revision_seen(request.etag(), context), context.fleet);
 }
@@ -143,6 +150,7 @@ absl::StatusOr<Calls::Write> plan_state(const Context& context, const v1::Change
   record.mutable_rollout()->set_state(state);
   if (state == v1::Rollout::RUNNING) {
     record.set_round(record.round() + 1);
+    record.set_resumed_at(context.clock.now_ms());
     record.set_generation(context.store.position().generation());
   }
   write.decides = {state_of_rollouts()};
@@ -157,10 +165,15 @@ void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& reque
       [&parts](const auto& names) { return rollout_of_receipt(parts, names[0]); });
 }
 
-// READY is what the planner last saw, so safety is checked again here.
-const Host* host_to_take(const Parts& parts, const Rollout& rollout) {
-  if (rollout.state() != v1::Rollout::RUNNING) return nullptr;
-  for (const std::string& name : rollout.hosts_in[RolloutHost::READY]) {
+// READY is what the planner last saw, so safety is checked again here. The search begins at a host that `draw` picks,
+// so that workers who ask at once do not all try for the same.
+const Host* host_to_take(const Parts& parts, const Rollout& rollout, uint64_t draw = 0) {
+  const Names& ready = rollout.hosts_in[RolloutHost::READY];
+  if (rollout.state() != v1::Rollout::RUNNING || ready.empty()) return nullptr;
+  auto next = std::next(ready.begin(), static_cast<ptrdiff_t>(draw % ready.size()));
+  for (size_t left = ready.size(); left > 0; --left) {
+    if (next == ready.end()) next = ready.begin();
+    const std::string& name = *next++;
     const RolloutStep& step = rollout.step(name);
     if (lease_left(step, parts.context.clock) > 0s) continue;
     const Host& host = parts.context.fleet.hosts().at(name);
@@ -181,7 +194,7 @@ absl::StatusOr<Calls::Write> plan_take(Parts& parts, const Caller& caller, const
   if (!rollout) return not_found("rollout", request.rollout());
   if (const auto seen = revision_seen(request.etag(), context); !seen.ok()) return seen.status();
   if (!context.clock.is_set()) return clock_is_unset();
-  const Host* host = host_to_take(parts, *rollout);
+  const Host* host = host_to_take(parts, *rollout, context.new_id());
   if (!host) return Calls::Write{.about = {rollout->name}, .detail = "no host was ready"};
 
   cluster::RolloutStepRecord step = rollout->step(host->name).record;
@@ -281,6 +294,8 @@ absl::StatusOr<Calls::Write> plan_report(const Parts& parts, const v1::ReportRol
   cluster::RolloutStepRecord next;
   next.set_state(request.state());
   next.set_worker(step.record.worker());
+  next.set_reported_at(context.clock.now_ms());
+  next.set_awaits_agent(done);
   if (done) {
     return_to_service(write.transaction, step, context.fleet, parts.views);
   } else {
@@ -289,6 +304,9 @@ absl::StatusOr<Calls::Write> plan_report(const Parts& parts, const v1::ReportRol
     next.set_round(rollout.record.round());
   }
   put_step(write.transaction, rollout, request.host(), next);
+  // It may halt the rollout. So no host is begun or taken by a controller that has not seen it.
+  if (!done && !rollout.is_over())
+    write.transaction.puts.push_back({keys::kRollout + rollout.name, rollout.record.SerializeAsString()});
   return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
 }
 

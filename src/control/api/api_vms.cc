@@ -2,6 +2,7 @@
 #include <deque>
 #include <ranges>
 
+#include "control/api/policies.h"
 #include "control/api/selection.h"
 #include "control/parts.h"
 #include "control/placement/booking.h"
@@ -37,11 +38,11 @@ v1::Vm deleted_vm(const std::string& name) {
 }
 
 absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmRequest& request) {
-  const Need need = Need::to_boot(request.spec());
-  if (!request.host().empty()) return usable_host(request.host(), need, parts.context.fleet, parts.placement);
-  const Placement::Choice choice = parts.placement.choose({.need = need});
-  if (choice.host) return choice.host;
   const Fleet& fleet = parts.context.fleet;
+  const Wish wish{.need = Need::to_boot(request.spec()), .rivals = {request.name(), request.policy(), fleet}};
+  if (!request.host().empty()) return usable_host(request.host(), wish, fleet, parts.placement);
+  const Placement::Choice choice = parts.placement.choose(wish);
+  if (choice.host) return choice.host;
   // As is so for a moment after a restore.
   if (choice.reason == v1::REASON_NONE && std::ranges::none_of(fleet.hosts() | std::views::values, &Host::up)) {
     return absl::UnavailableError("no host is reachable; repeat the call once `baton host list` shows one up");
@@ -50,7 +51,7 @@ absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmReq
     return absl::UnavailableError(
         "no host that has reported since the restore has room; repeat the call once more have");
   }
-  return refusal_of(parts.placement.explain({.need = need}));
+  return refusal_of(parts.placement.explain(wish));
 }
 
 absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest& request, Time arrived) {
@@ -78,6 +79,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   cluster::VmRecord record;
   record.set_name(request.name());
   *record.mutable_spec() = request.spec();
+  if (absl::Status status = set_policy(record, request.policy(), parts); !status.ok()) return status;
   record.set_id(parts.context.new_id());
   migration::make_current(record, parts.context.store.position(), parts.context.new_id());
   record.set_owner(host.name);
@@ -93,6 +95,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   if (absl::Status status = yield_to_later_calls(write, existence_of(request.name()), seen, fleet); !status.ok())
     return status;
   book(write.transaction, host, parts.context);
+  keep_apart(write.transaction, record.policy(), host, fleet);
   swap_in(write.transaction, keys::kVm + request.name(), 0, record);
   const HoldId hold = parts.placement.hold(request.name(), host, Resources::of(request.spec()), Bytes{}, nullptr);
   write.afterwards = [&parts, hold](const store::Outcome& outcome) {
@@ -159,7 +162,8 @@ void add_unrecorded(const Context& context, const v1::ListVmsRequest& request, c
   }
 }
 
-// Creates the VMs of one host one after another, so that they do not conflict, and different hosts' side by side.
+// Creates the VMs of one group, or else of one host, one after another, so that they do not conflict. The others go
+// side by side.
 class Batch : public std::enable_shared_from_this<Batch> {
  public:
   Batch(Api& api, Principal principal, Caller caller, v1::CreateVmsRequest request, Reply<v1::CreateVmsResponse> reply)
@@ -172,7 +176,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
   void start() {
     for (int i = 0; i < request_.vms_size(); ++i) {
       const std::string& host = request_.vms(i).host();
-      lanes_[host.empty() ? fmt::format("/{}", i) : host].push_back(i);
+      const std::string& group = request_.vms(i).policy().group();
+      lanes_[!group.empty() ? "group/" + group : host.empty() ? fmt::format("/{}", i) : host].push_back(i);
     }
     unanswered_ = request_.vms_size();
     for (auto& [host, lane] : lanes_) create_next(lane);
@@ -211,6 +216,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
 void Api::create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1::Vm> reply) {
   absl::Status status = validate_name("VM", request.name());
   status.Update(validate(request.spec(), parts_.context.options));
+  status.Update(validate(request.policy()));
   if (!status.ok()) return reply(status);
   // A group's hosts may have changed by the time of a repeat, so the one chosen is no part of what its key stands for.
   v1::CreateVmRequest asked = request;
@@ -264,8 +270,11 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
       return response;
     }
     if (request.host().empty()) {
-      response.set_next_page_token(request.only_down() ? fill_page(parts_.down_vms.all(), request.page(), add, bytes)
-                                                       : fill_page(fleet.vms(), request.page(), add, bytes));
+      const bool wants_running = request.states().empty() || std::ranges::count(request.states(), v1::Vm::RUNNING) > 0;
+      const auto fill_from = [&](const auto& candidates) { return fill_page(candidates, request.page(), add, bytes); };
+      response.set_next_page_token(request.only_down() ? fill_from(parts_.down_vms.all())
+                                   : wants_running     ? fill_from(fleet.vms())
+                                                       : fill_from(parts_.down_vms.not_at_rest()));
       add_unrecorded(parts_.context, request, meanwhile, response);
       return response;
     }

@@ -1,11 +1,12 @@
 // Words the refusals.
 #include "control/api/selection.h"
 
+#include "control/placement/reasons.h"
 #include "control/requests/calls.h"
 
 namespace baton::control {
 
-absl::StatusOr<const Host*> usable_host(const std::string& name, const Need& need, const Fleet& fleet,
+absl::StatusOr<const Host*> usable_host(const std::string& name, const Wish& wish, const Fleet& fleet,
                                         const Placement& placement) {
   const Host* host = fleet.host(name);
   if (!host) return not_found("host", name);
@@ -16,7 +17,8 @@ absl::StatusOr<const Host*> usable_host(const std::string& name, const Need& nee
   if (!host->up()) {
     return refused("host {} is {}; choose another", name, host->record.fenced() ? "fenced" : "unreachable");
   }
-  if (!placement.consider(*host, need).host) return refusal_of(placement.explain(*host, need));
+  if (!placement.consider(*host, wish.need).host) return refusal_of(placement.explain(*host, wish.need));
+  if (wish.rivals.near(*host)) return refusal_of(is_beside(wish.rivals, *host));
   return host;
 }
 

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "control/bandwidth/drains_served.h"
 #include "control/hosts/sessions.h"
 
 namespace baton::control {
@@ -18,10 +19,12 @@ constexpr Duration kWeightLasts = 5s;
 constexpr Duration kPartIsTrustedFor = 1s;
 // With each tick, so that a rack whose uplink has become slower is believed within half a minute.
 constexpr double kPeakFading = 0.005;
+// Of a rack's mean rate, with each tick.
+constexpr double kNewestShare = 0.25;
 // Smaller changes are not worth a message.
 constexpr double kLeastChange = 0.02;
-// Hosts that give way to a reservation keep this much of the rack, for their own light pauses and acknowledgments.
-constexpr double kLeastLeftOver = 0.02;
+// Hosts that give way to a reservation keep this much of the rack, since reservations may follow one another for ever.
+constexpr double kLeastLeftOver = 0.15;
 // A cap leaves the network idle and does not hold a pause back, so there the others need not stop for a reservation.
 constexpr double kReservedWeightUnderACap = 2;
 // A host may exceed its share but not its part of a cap, and the last VMs of a drain have deadlines too.
@@ -30,9 +33,11 @@ constexpr double kLeastWeightUnderACap = 0.2;
 constexpr double kLeastOfAnEqualPart = 0.25;
 // Measured rates are rough, so reservations may add up to a little more than the capacity.
 constexpr double kOverbooking = 1.1;
+// The others keep to what a reservation leaves, so it is given room to be faster than any has been.
+constexpr double kFasterAlone = 1.5;
 // A host is offered this much more than it has been using, so that it can show that it would use more.
 constexpr double kRoomToGrow = 1.1;
-// A host that has held a reservation for this long has reported what it can really use of it.
+// A host that has been sending, or has held a reservation, for this long has reported what it can really use.
 constexpr Duration kTimeToShow = 1s;
 // Hosts need not give way to reservations that leave them this much of the rack.
 constexpr double kAmpleLeftOver = 0.5;
@@ -40,19 +45,6 @@ constexpr Rate kUnlimited{1e15};
 
 Rate rate_of(uint64_t bytes_per_s) {
   return {static_cast<double>(bytes_per_s)};
-}
-
-// What a rack should get while other traffic competes. Its hosts press harder if they have less, and less if more.
-Rate due_beside_others(Rate sent, Rate peak, Rate declared) {
-  constexpr double kShareOfPeak = 0.8;
-  // With more than this share of the uplink, the other traffic is not asking for its half.
-  constexpr double kUncontested = 0.8;
-  if (!declared.known()) return std::max(sent, Rate{kShareOfPeak * peak.bytes_per_s});
-  if (sent.bytes_per_s > kUncontested * declared.bytes_per_s) return sent;
-  // Hosts answer a difference only in proportion, so it is overstated.
-  constexpr double kLargestShortfall = 1.15;
-  const double half = declared.bytes_per_s / 2;
-  return {half * std::pow(half / std::max(sent.bytes_per_s, half / kLargestShortfall), 2)};
 }
 
 bool differs(uint64_t before, uint64_t after) {
@@ -103,13 +95,11 @@ BandwidthAllocator::BandwidthAllocator(Context& context, const Sessions& session
 
 void BandwidthAllocator::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
   Rack& rack = racks_[host.spec().rack()];
-  const auto [entry, added] = rack.senders.try_emplace(host.name, Sender{.host = &host});
+  const auto [entry, added] = rack.senders.try_emplace(host.name, Sender{&host, context_.now()});
   Sender& sender = entry->second;
   const cluster::Traffic before = std::exchange(sender.traffic, heartbeat.traffic());
   sender.heard_at = context_.now();
-  if (sender.traffic.reserved_bytes_per_s() != before.reserved_bytes_per_s()) {
-    rack.reserved = rate_of(sender.traffic.reserved_bytes_per_s());
-  }
+  if (!added) rack.delivered += Bytes{sender.traffic.delivered_bytes()} - Bytes{before.delivered_bytes()};
   const bool reservation_changed = sender.traffic.reservation() != before.reservation();
   if (reservation_changed) sender.asked_at = context_.now();
   if (added || reservation_changed) allocate(host.spec().rack(), rack);
@@ -141,7 +131,10 @@ void BandwidthAllocator::tick() {
   std::erase_if(drain_parts_, [&](const auto& entry) { return now > entry.second.lapses_at; });
   for (auto& [name, rack] : racks_) {
     std::erase_if(rack.senders, [&](const auto& entry) { return now - entry.second.heard_at > kReportLasts; });
-    rack.peak.bytes_per_s *= 1 - kPeakFading;
+    // Hosts' own rates are of different moments, and add up to too much when they take turns.
+    const Rate delivered = Rate::of(std::exchange(rack.delivered, {}), kTick);
+    rack.mean.bytes_per_s += kNewestShare * (delivered.bytes_per_s - rack.mean.bytes_per_s);
+    rack.peak = std::max(rack.mean, Rate{rack.peak.bytes_per_s * (1 - kPeakFading)});
     allocate(name, rack);
   }
   std::erase_if(racks_, [](const auto& entry) { return entry.second.senders.empty(); });
@@ -151,16 +144,14 @@ void BandwidthAllocator::tick() {
 void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
   std::vector<Sender*> senders;
   Rate sent;
-  size_t competing = 0;
   for (auto& [host, sender] : rack.senders) {
     senders.push_back(&sender);
-    competing += sender.traffic.competing() ? 1 : 0;
     sent.bytes_per_s += rate_of(sender.traffic.bytes_per_s()).bytes_per_s;
   }
-  rack.peak = std::max(rack.peak, sent);
   const Rate rack_cap = local_part_of_cap(name);
   const Rate declared = payload_of(context_.fleet.uplink_capacity(name));
-  const Rate capacity = lower(declared.known() ? declared : rack.peak, rack_cap);
+  const Rate most_sent = std::max(rack.peak, sent);
+  const Rate capacity = lower(declared.known() ? declared : most_sent, rack_cap);
   const std::vector<Rate> reserved = grant_reservations(senders, rack, capacity);
 
   double unreserved = 1;
@@ -173,7 +164,8 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     const Rate most = lower(own_cap(*sender.host), kUnlimited);
     const Rate demand = demand_of(sender.traffic);
     const double weight = drain_part(*sender.host).weight;
-    if (reserved[i].known()) unreserved -= reserved[i].bytes_per_s / std::max(capacity, reserved[i]).bytes_per_s;
+    const bool needs_room = reserved[i].known() && sender.traffic.limit() != cluster::Traffic::CAP;
+    if (needs_room) unreserved -= reserved[i].bytes_per_s / std::max(capacity, reserved[i]).bytes_per_s;
     // A host that the network holds back may only be losing to its neighbours, so it keeps its whole share.
     const bool idle = sender.traffic.limit() == cluster::Traffic::IDLE;
     for_shares.push_back({weight, reserved[i].known() ? Rate{} : idle ? std::min(most, demand) : most});
@@ -181,13 +173,13 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     for_caps.push_back(reserved[i].known() ? RateClaim{under_cap * kReservedWeightUnderACap, most}
                                            : RateClaim{under_cap, std::min(most, std::max(demand, least_of_cap))});
   }
-  const Rate usual = 2 * competing > senders.size() ? due_beside_others(sent, rack.peak, declared) : sent;
   const Rate left_over{capacity.bytes_per_s * std::max(unreserved, kLeastLeftOver)};
-  const auto shares = divide(unreserved < 1 ? left_over : usual, for_shares);
+  const auto shares = divide(unreserved < 1 ? left_over : most_sent, for_shares);
   const auto caps = divide(rack_cap, for_caps);
   for (size_t i = 0; i < senders.size(); ++i) {
     cluster::Allowance allowance;
-    allowance.set_share_bytes_per_s(std::max(shares[i], reserved[i]).in(1s).count());
+    const bool has_share = unreserved < 1 || context_.now() - senders[i]->sending_since > kTimeToShow;
+    if (has_share) allowance.set_share_bytes_per_s(std::max(shares[i], reserved[i]).in(1s).count());
     allowance.set_cap_bytes_per_s(lower(caps[i], own_cap(*senders[i]->host)).in(1s).count());
     allowance.set_rack_reservation(unreserved < kAmpleLeftOver ? rack.reservations : 0);
     allowance.set_weight(drain_part(*senders[i]->host).weight);
@@ -205,21 +197,24 @@ std::vector<Rate> BandwidthAllocator::grant_reservations(const std::vector<Sende
   }
   std::ranges::stable_sort(queue, {}, [&](size_t i) { return senders[i]->asked_at; });
 
+  // Several that went together would each measure only a part, and be believed. So the fastest counts.
+  Rate fastest;
+  for (const Sender* sender : senders) fastest = std::max(fastest, rate_of(sender->traffic.reserved_bytes_per_s()));
   std::vector<Rate> reserved(senders.size());
   Rate taken;
   for (const size_t i : queue) {
     Sender& sender = *senders[i];
     const Rate link = payload_of(context_.fleet.link_capacity(*sender.host));
-    const Rate measured = rate_of(sender.traffic.reserved_bytes_per_s());
     const bool is_new = sender.allowance.reservation() != sender.traffic.reservation();
     if (is_new) sender.granted_at = context_.now();
-    const Rate expected = lower(link, measured.known() ? measured : rack.reserved);
+    const Rate expected = lower(link, fastest);
     const Rate rate = std::max(expected.known() ? expected : capacity, Rate{1});
     const bool fits = !taken.known() || taken.bytes_per_s + rate.bytes_per_s <= kOverbooking * capacity.bytes_per_s;
     if (is_new && !fits) break;
     if (is_new) ++rack.reservations;
     const bool has_shown = sender.heard_at - sender.granted_at > kTimeToShow;
-    reserved[i] = has_shown ? lower(rate, demand_of(sender.traffic)) : rate;
+    const Rate room = lower(link, Rate{kFasterAlone * rate.bytes_per_s});
+    reserved[i] = has_shown ? lower(room, demand_of(sender.traffic)) : room;
     taken.bytes_per_s += rate.bytes_per_s;
   }
   return reserved;
@@ -230,9 +225,7 @@ std::vector<Rate> BandwidthAllocator::grant_reservations(const std::vector<Sende
 BandwidthAllocator::DrainPart BandwidthAllocator::drain_part(const Host& host) const {
   const DrainPart* given = find(drain_parts_, host.name);
   DrainPart part = given ? *given : DrainPart{};
-  for (const Cordon* cordon : host.cordons) {
-    const Drain* drain = context_.fleet.drain(cordon->stored().drain());
-    if (!drain || drain->hosts.empty() || is_over(drain->stored())) continue;
+  for (const Drain* drain : drains_served_by(host, context_.fleet)) {
     // The planner goes back to equal parts once it has not been heard for a second.
     const bool is_recent = given && given->lapses_at - kWeightLasts > context_.now() - kPartIsTrustedFor;
     if (is_recent && given->as_of >= drain->revision) continue;

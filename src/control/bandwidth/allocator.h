@@ -1,7 +1,7 @@
 // Divides each rack's bandwidth among the hosts that send from it: shares, operators' caps and reservations.
 //
 // This decides only who should get how much. Hosts find out for themselves how much there is
-// (transport/scheduling/window.h), so a wrong or missing allowance costs time and nothing else.
+// (transport/scheduling/path.h), so a wrong or missing allowance costs time and nothing else.
 #pragma once
 
 #include <functional>
@@ -46,6 +46,7 @@ class BandwidthAllocator {
  private:
   struct Sender {
     const Host* host = nullptr;
+    Time sending_since;
     cluster::Traffic traffic;
     Time heard_at;
     // When it asked for the reservation in `traffic`, and was granted it.
@@ -56,9 +57,11 @@ class BandwidthAllocator {
   };
   struct Rack {
     std::map<std::string, Sender> senders;
-    // The most that its hosts have lately sent together, and what the last of them measured with a reservation.
+    // What they have delivered since the last tick, and the mean rate of that.
+    Bytes delivered;
+    Rate mean;
+    // The most that its hosts have lately sent together.
     Rate peak;
-    Rate reserved;
     // How many it has been granted.
     uint64_t reservations = 0;
   };

@@ -16,6 +16,8 @@ constexpr Duration kAskAfterSilence = 1s;
 constexpr size_t kMostAnswers = 200;
 // By then a wait has been given up.
 constexpr Duration kOutOfTouchAfter = kGiveUp + 1s;
+// Beats and samples alone account for up to 800 ms.
+constexpr Duration kLateAfter = 2s;
 
 }  // namespace
 
@@ -28,6 +30,7 @@ Barrier::Barrier(Context& context)
 
 void Barrier::keep_in_touch() {
   keep_in_touch_.ring_within(kSampleEvery);
+  if (prompt_for() == Duration::zero()) late_at_ = context_.now();
   follow_answers();
   // Beats are answered more often than this, unless the store is full.
   if (context_.newest_answer().sent < context_.now() - kAskAfterSilence) context_.commit({}, [](const auto&) {});
@@ -46,6 +49,10 @@ void Barrier::follow_answers() {
 
 bool Barrier::out_of_touch(Duration longer) const {
   return fresh_as_of_ < context_.now() - kOutOfTouchAfter - longer;
+}
+
+Duration Barrier::prompt_for() const {
+  return fresh_as_of_ < context_.now() - kLateAfter ? Duration::zero() : context_.now() - late_at_ + Duration{1};
 }
 
 void Barrier::await(std::function<void(bool)> done) {

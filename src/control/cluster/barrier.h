@@ -19,6 +19,9 @@ class Barrier : public Fleet::Listener {
   void start() { keep_in_touch(); }
   // The store has not confirmed the mirror for a few seconds and `longer`, or ever.
   bool out_of_touch(Duration longer = {}) const;
+  // For how long this controller has been keeping up; zero if it is not. The store's answers and its watch wait for the
+  // same threads as hosts' messages do, so this ends with any delay that would keep a host from being heard or let in.
+  Duration prompt_for() const;
 
  private:
   struct Waiter {
@@ -45,6 +48,7 @@ class Barrier : public Fleet::Listener {
   std::deque<Context::Answer> answers_;
   // The mirror holds everything that had been confirmed by then.
   Time fresh_as_of_ = Time::min();
+  Time late_at_;
   std::deque<Waiter> waiters_;
   std::deque<Mark> marks_;
   uint64_t next_ = 0;

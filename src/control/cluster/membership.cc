@@ -23,12 +23,11 @@ constexpr Duration kGossipLostAfter = 1s;
 // In one member record. Heartbeats that do not fit are dropped, and their hosts send more.
 constexpr size_t kMostReportBytes = 64 << 10;
 
-// Rendezvous hashing: a rack goes to the controller that ranks highest for it, so a change moves few racks.
-uint64_t rank(const std::string& controller, const std::string& rack) {
+}  // namespace
+
+uint64_t Membership::rank(const std::string& controller, const std::string& rack) {
   return XXH3_64bits_withSeed(rack.data(), rack.size(), XXH3_64bits(controller.data(), controller.size()));
 }
-
-}  // namespace
 
 Membership::Membership(Context& context, std::function<void()> on_change)
     : context_(context),
@@ -43,6 +42,7 @@ void Membership::on_gossip(const cluster::Gossip& gossip) {
   if (colleague == colleagues_.end()) return;
   colleague->second.heard = context_.now();
   colleague->second.healthy = gossip.healthy();
+  colleague->second.takes_standbys = gossip.takes_standbys();
   colleague->second.stamp = gossip.stamp();
   const uint64_t age_ns = stamp() - gossip.echo();
   if (gossip.has_echo() && age_ns < static_cast<uint64_t>(kOldestEcho.count())) {
@@ -80,6 +80,12 @@ const Membership::Colleague* Membership::ranking_above(uint64_t best_rank, const
     best_rank = rank(name, rack);
   }
   return best;
+}
+
+const Membership::Colleague* Membership::standby_for(const std::string& rack) const {
+  const auto rank_if_live = [&](const auto& entry) { return entry.second.live ? rank(entry.first, rack) : 0; };
+  const auto best = std::ranges::max_element(colleagues_, {}, rank_if_live);
+  return best != colleagues_.end() && best->second.takes_standbys && is_well(best->second) ? &best->second : nullptr;
 }
 
 bool Membership::hears(const std::string& name) const {
@@ -146,13 +152,14 @@ void Membership::on_caught_up() {
 
 void Membership::beat() {
   beat_.ring_within(kBeat);
-  if (context_.now() < beat_overdue_) return;
+  if (context_.now() < beat_overdue_ || (standing_aside_ && best_colleague(""))) return;
   beat_overdue_ = context_.now() + 3 * kBeat;
   cluster::MemberRecord record;
   if (started_ == 0) started_ = context_.fleet.caught_up();
   record.set_address(context_.options.address);
   record.set_started(started_);
   record.set_instance(context_.options.instance);
+  record.set_keeps_policies(true);
   size_t bytes = 0;
   for (auto& [host, heartbeat] : std::exchange(unsent_, {})) {
     const size_t size = host.size() + heartbeat.ByteSizeLong();

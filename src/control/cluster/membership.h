@@ -23,6 +23,7 @@ class Membership : public Fleet::Listener {
     // From its latest gossip.
     Time heard = Time::min();
     bool healthy = false;
+    bool takes_standbys = false;
     std::optional<uint64_t> stamp;
     // When we sent the latest gossip that it is known to have heard.
     Time heard_us = Time::min();
@@ -31,11 +32,16 @@ class Membership : public Fleet::Listener {
   // Called from an alarm, after the live controllers or the planner have changed.
   Membership(Context& context, std::function<void()> on_change);
 
+  // Rendezvous hashing: a rack goes to the controller that ranks highest for it, so a change moves few racks.
+  static uint64_t rank(const std::string& controller, const std::string& rack);
+
   void on_gossip(const cluster::Gossip& gossip);
   // Puts the heartbeat in our next member record, if some live colleague does not hear our gossip.
   void pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat);
   // The same for the hosts of Gossip.guests, so that nobody takes them for unreachable. They may take several records.
   void vouch_for(std::vector<std::string> guests);
+  // While set, it stops beating if some colleague is well, so that the others take over its racks and any planning.
+  void stand_aside(bool on) { standing_aside_ = on; }
   // Whether that controller's gossip is arriving.
   bool hears(const std::string& name) const;
   // Whether our gossip is known to reach every live colleague.
@@ -51,6 +57,9 @@ class Membership : public Fleet::Listener {
   const Colleague* better_home(const std::string& rack) const;
   // Where it would be best off without us. Null if nobody else is known to be well now.
   const Colleague* best_colleague(const std::string& rack) const { return ranking_above(0, rack); }
+  // The one that would serve the rack without us, if it takes standby streams. Unlike the two above, it does not change
+  // with each late gossip, since every change costs the rack's hosts a handshake.
+  const Colleague* standby_for(const std::string& rack) const;
   // For our gossip. An echo of it tells us when it was sent; one from an earlier process of ours is out of range.
   uint64_t stamp() const;
 
@@ -80,6 +89,7 @@ class Membership : public Fleet::Listener {
   // The next beat waits for the last one's answer until then.
   Time beat_overdue_ = Time::min();
   bool announced_ = false;
+  bool standing_aside_ = false;
   // By host, for the next beat.
   std::map<std::string, cluster::HostHeartbeat> unsent_;
   std::vector<std::string> unsent_guests_;

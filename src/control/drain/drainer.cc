@@ -8,8 +8,10 @@
 #include <queue>
 
 #include "control/bandwidth/allocator.h"
-#include "control/drain/redirection.h"
+#include "control/drain/host_order.h"
 #include "control/hosts/unrecorded.h"
+#include "control/migrations/default_deadline.h"
+#include "control/migrations/schedule.h"
 #include "control/state/keys.h"
 #include "control/status/drain_rules.h"
 
@@ -24,14 +26,21 @@ constexpr Duration kRestForEachHost = 5us;
 constexpr double kLeastWeight = 0.05;
 // Scales the weights of a drain while one with a higher priority runs.
 constexpr double kOutranked = 0.25;
+// A source that has this much more than a whole number of mean shares left gets another attempt.
+constexpr double kPartOfAShare = 0.3;
 
 // A limit of 0 is none.
 bool below(size_t count, uint32_t limit) {
   return limit == 0 || count < limit;
 }
 
+// One that is out of time goes on to its end even if it is paused, and starts nothing.
 bool is_running(const Drain& drain) {
-  return drain.stored().state() == v1::Drain::RUNNING;
+  return drain.stored().state() == v1::Drain::RUNNING || drain.record.out_of_time();
+}
+
+std::pair<bool, int32_t> rank_of(const Drain& drain) {
+  return {drain.stored().overrides().emergency(), drain.stored().priority()};
 }
 
 // A VM is no longer its source's a moment before its migration is recorded as complete. Until then it still counts.
@@ -79,23 +88,33 @@ std::vector<Bytes> sizes_newest_first(std::vector<OpenAttempt> open) {
 Drainer::Drainer(Context& context, Helpers helpers)
     : context_(context),
       helpers_(std::move(helpers)),
+      redirector_(context, helpers_.reports, helpers_.placement),
       plan_(context.timers, [this] { plan(); }),
       tick_(context.timers, [this] { tick(); }) {
   context.fleet.add_listener(*this);
 }
 
 void Drainer::on_planner_changed() {
-  for (const auto& [name, drain] : context_.fleet.drains()) on_drain(drain);
+  for (const auto& name : context_.fleet.unfinished_drains()) on_drain(*context_.fleet.drain(name));
+}
+
+void Drainer::end_job(const std::string& name) {
+  const auto job = jobs_.extract(name);
+  if (!job) return;
+  for (const auto& [host, source] : job.mapped().sources) jobs_by_host_.set(host, name, false);
 }
 
 void Drainer::on_drain(const Drain& drain) {
-  jobs_.erase(drain.name);
+  end_job(drain.name);
   if (!helpers_.membership.planning()) return;
   plan_soon();
   // A paused drain's cap still has to be divided among the migrations that are under way.
   if (is_over(drain.stored())) return;
   Job& job = jobs_[drain.name];
-  for (const auto& host : drain.hosts) job.sources[host].host = &context_.fleet.hosts().at(host);
+  for (const auto& host : drain.hosts) {
+    job.sources[host].host = &context_.fleet.hosts().at(host);
+    jobs_by_host_.set(host, drain.name, true);
+  }
   weights_due_ = true;
   tick_.ring_within(kTick);
 }
@@ -105,10 +124,8 @@ void Drainer::on_migration(const Migration& migration) {
 }
 
 void Drainer::reconsider(const Host& host) {
-  for (auto& [name, job] : jobs_) {
-    const auto source = job.sources.find(host.name);
-    if (source == job.sources.end()) continue;
-    source->second.stale = true;
+  for (const auto& name : jobs_by_host_[host.name]) {
+    jobs_.at(name).sources.at(host.name).stale = true;
     plan_soon();
   }
 }
@@ -135,13 +152,15 @@ void Drainer::redirect_attempts() {
       if (source.running > 0) sources.push_back(source.host);
     }
   }
-  for (const Vm* vm : worth_redirecting(sources, context_.fleet, helpers_.reports, helpers_.placement)) {
+  for (const Vm* vm : redirector_.choose(sources)) {
     if (helpers_.planner.may_start()) helpers_.planner.redirect(*vm);
   }
 }
 
 void Drainer::plan() {
-  std::erase_if(jobs_, [&](const auto& job) { return !context_.fleet.drain(job.first); });
+  for (auto next = jobs_.begin(); next != jobs_.end();) {
+    if (const std::string& name = next++->first; !context_.fleet.drain(name)) end_job(name);
+  }
   std::vector<const Drain*> drains;
   next_plan_ = context_.now();
   for (auto& [name, job] : jobs_) {
@@ -154,13 +173,14 @@ void Drainer::plan() {
   if (weights_due_ || jobs_.empty()) publish_demand();
 
   std::ranges::stable_sort(drains, std::greater{}, [](const Drain* drain) {
-    return std::pair{is_running(*drain), drain->stored().priority()};
+    return std::pair{is_running(*drain), rank_of(*drain)};
   });
   if (std::exchange(weights_due_, false)) {
     publish_weights(drains);
     publish_bytes_left();
   }
   for (const Drain* drain : drains) {
+    end_if_out_of_time(jobs_.at(drain->name), *drain);
     if (!is_running(*drain)) continue;
     // Until the watch has brought its cordon, every placement would be refused, and skew those that follow.
     if (context_.fleet.caught_up() < drain->revision) {
@@ -211,15 +231,18 @@ void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
   const Standing standing = standing_of(vm, drain, context_.fleet, helpers_.placement);
   if (standing.blocked_by) {
     source.waiting |= is_for_lack_of_a_host(*standing.blocked_by);
+    source.remaining += awaits_room(drain, *standing.blocked_by);
     return;
   }
   ++source.remaining;
   source.queued_bytes += vm.size;
   source.demand.add(Need::to_migrate(vm));
   // The moves that make room for it count as one migration toward the drain's limits.
-  const bool making_room = helpers_.planner.is_making_room_for(vm.name);
-  source.running += making_room;
-  const bool resting = making_room || standing.retry_at > context_.clock.now_ms();
+  const Host* clearing = helpers_.planner.host_cleared_for(vm.name);
+  if (clearing) source.clearing.insert(clearing->name);
+  source.running += clearing != nullptr;
+  const bool resting =
+      clearing || standing.retry_at > context_.clock.now_ms() || wait_for_schedule(vm, drain, context_) > 0s;
   source.waiting |= resting;
   if (!resting) source.queue.push_back(&vm);
 }
@@ -243,7 +266,7 @@ void Drainer::publish_bytes_left() {
 void Drainer::publish_weights(const std::vector<const Drain*>& drains) {
   Weights weights;
   for (const Drain* drain : drains) {
-    add_weights(*drain, drain->stored().priority() < drains.front()->stored().priority() ? kOutranked : 1, weights);
+    add_weights(*drain, rank_of(*drain) < rank_of(*drains.front()) ? kOutranked : 1, weights);
   }
   for (const auto& [host, weight] : weights) helpers_.set_weight(weight);
 }
@@ -260,54 +283,86 @@ void Drainer::add_weights(const Drain& drain, double scale, Weights& weights) co
     if (source.sending) claims.push_back({weight_of(source), demand_of(helpers_.reports.of_host(host).traffic)});
   }
   const Rate cap = payload_of(Fleet::drain_cap(drain));
+  // The moves that make room are under the cap too.
+  Names clearing;
+  for (const auto& [host, source] : job.sources) {
+    if (cap.known()) clearing.insert(source.clearing.begin(), source.clearing.end());
+  }
+  for (const std::string& host : clearing) claims.push_back({1, demand_of(helpers_.reports.of_host(host).traffic)});
   const std::vector<Rate> caps = divide(cap, claims);
   // A host should have its weight before its first attempt, unless most hosts will not be sending for a long time.
   const bool ahead = job.sources.size() <= context_.options.fleet_limit || cap.known();
   const Rate to_start_with{cap.bytes_per_s / static_cast<double>(job.sources.size())};
   // A controller that does not hear the planner gives each of its hosts an equal part.
   const bool may_differ = helpers_.membership.is_heard_by_all();
-  auto next_cap = caps.begin();
-  for (const auto& [host, source] : job.sources) {
-    const Rate part = source.sending && may_differ ? *next_cap++ : to_start_with;
-    if (!source.sending && (!ahead || source.remaining == 0)) continue;
+  const auto give = [&](const std::string& host, double share, Rate part) {
     const auto [entry, added] = weights.try_emplace(host);
     cluster::Gossip::Weight& weight = entry->second;
     weight.set_host(host);
     weight.set_as_of(std::max(weight.as_of(), drain.revision));
-    if (added) weight.set_weight(static_cast<float>(weight_of(source)));
+    if (added) weight.set_weight(static_cast<float>(share));
     weight.set_cap_bytes_per_s(lower(part, Rate::of(Bytes{weight.cap_bytes_per_s()}, 1s)).in(1s).count());
+  };
+  auto next_cap = caps.begin();
+  for (const auto& [host, source] : job.sources) {
+    const Rate part = source.sending && may_differ ? *next_cap++ : to_start_with;
+    if (source.sending || (ahead && source.remaining > 0)) give(host, weight_of(source), part);
   }
+  for (const std::string& host : clearing) give(host, 1, may_differ ? *next_cap++ : to_start_with);
 }
 
-// Next is the host with the most bytes left for each migration that it would then have.
+// Next is the host whose next VM has the highest priority, and of those the one with the most bytes left for each
+// migration that it would then have.
 bool Drainer::Source::goes_after(const Source& other) const {
+  const auto priority = [](const Source& source) { return source.queue.back()->record.policy().priority(); };
+  if (priority(*this) != priority(other)) return priority(*this) < priority(other);
   const Bytes ours = bytes_left() / (running + 1);
   const Bytes theirs = other.bytes_left() / (other.running + 1);
   return ours != theirs ? ours < theirs : host->name > other.host->name;
 }
 
+// The others wait until these have no VM left to place. It is empty if none need wait.
+const Names& Drainer::hosts_that_go_first(Job& job) {
+  const auto has_vms_to_place = [&](const std::string& name) {
+    const Source& source = job.sources.at(name);
+    return source.host->up() && (!source.queue.empty() || source.stale);
+  };
+  if (job.first && (job.first->empty() || std::ranges::any_of(*job.first, has_vms_to_place))) return *job.first;
+  Names hosts;
+  for (const auto& [name, source] : job.sources) {
+    if (has_vms_to_place(name)) hosts.insert(hosts.end(), name);
+  }
+  return job.first.emplace(hosts_to_empty_first(hosts, context_.fleet, helpers_.placement));
+}
+
 void Drainer::start_migrations(Job& job, const Drain& drain) {
+  const Names& first = hosts_that_go_first(job);
   const v1::DrainLimits& limits = drain.stored().limits();
   const auto goes_later = [](const Source* left, const Source* right) { return left->goes_after(*right); };
   std::priority_queue<Source*, std::vector<Source*>, decltype(goes_later)> turns(goes_later);
   size_t running = 0;
   std::map<std::string, size_t> running_in_rack;
+  Bytes all_left;
+  size_t senders = 0;
   for (auto& [name, source] : job.sources) {
     running += source.running;
+    all_left += source.bytes_left();
+    senders += !source.bytes_left().none();
     if (limits.per_rack() > 0) running_in_rack[source.host->spec().rack()] += source.running;
     // A stale source was changed by a drain with a higher priority, just now.
     if (source.queue.empty() || !source.host->up() || source.stale) continue;
+    if (!first.empty() && !first.contains(name)) continue;
     if (!helpers_.reports.awaits_clock_of(*source.host)) turns.push(&source);
   }
 
+  const Bytes mean_left = all_left / std::max<size_t>(senders, 1);
   for (size_t tried = 0; !turns.empty() && below(running, limits.parallel()) && helpers_.planner.may_start();) {
     if (tried == kStartsInOneTurn) return plan_soon();
     Source& source = *turns.top();
     turns.pop();
     size_t& in_rack = running_in_rack[source.host->spec().rack()];
     if (!below(source.running, limits.per_host()) || !below(in_rack, limits.per_rack())) continue;
-    const Duration deadline = from_ms(drain.stored().settings().deadline_ms());
-    if (!limits.at_once() && !source.pipeline.has_room_for(source.queue.back()->size, deadline)) continue;
+    if (!limits.at_once() && !is_called_for(source, drain, mean_left)) continue;
     ++tried;
     if (start_next(source, drain)) {
       ++running;
@@ -317,14 +372,31 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
   }
 }
 
+// A destination that is chosen later is chosen better, so an attempt is opened only when one of its two ends is about
+// to need it. Where destinations are the bottleneck every attempt gets a like share, so a busy source needs several.
+bool Drainer::is_called_for(const Source& source, const Drain& drain, Bytes mean_left) const {
+  const Vm& vm = *source.queue.back();
+  const Pipeline& pipeline = source.pipeline;
+  if (!pipeline.has_room_for(vm.size, first_deadline(drain.stored().settings(), vm, context_.fleet))) return false;
+  const double shares = source.bytes_left().real() / std::max(mean_left.real(), 1.0);
+  if (pipeline.is_running_dry() || shares > static_cast<double>(pipeline.unsent_attempts()) + kPartOfAShare)
+    return true;
+  const Host* host = helpers_.placement.choose(Wish::to_migrate(vm, context_.fleet)).host;
+  return !host || helpers_.placement.is_running_dry(*host, pipeline.lead());
+}
+
 bool Drainer::start_next(Source& source, const Drain& drain) {
   const Vm& vm = *source.queue.back();
   source.queue.pop_back();
   if (!helpers_.planner.start(vm, drain)) {
-    const bool making_room = helpers_.planner.is_making_room_for(vm.name);
     source.waiting = true;
-    source.running += making_room;
-    return making_room;
+    const Host* clearing = helpers_.planner.host_cleared_for(vm.name);
+    if (!clearing) return false;
+    ++source.running;
+    source.clearing.insert(clearing->name);
+    weights_due_ = true;
+    plan_soon();
+    return true;
   }
   ++source.running;
   source.sending = true;
@@ -334,11 +406,25 @@ bool Drainer::start_next(Source& source, const Drain& drain) {
   const Need need = Need::to_migrate(vm);
   source.demand.remove(need);
   helpers_.placement.waiting().remove(need);
-  for (auto& [name, job] : jobs_) {
-    const auto shared = job.sources.find(source.host->name);
-    if (name != drain.name && shared != job.sources.end()) shared->second.stale = true;
+  for (const auto& name : jobs_by_host_[source.host->name]) {
+    if (name != drain.name) jobs_.at(name).sources.at(source.host->name).stale = true;
   }
   return true;
+}
+
+// From that write on, the drain's migrations are cancelled and its other VMs are blocked, so it soon ends.
+void Drainer::end_if_out_of_time(Job& job, const Drain& drain) {
+  const uint64_t limit_ms = drain.stored().limits().time_limit_ms();
+  if (limit_ms == 0 || job.finishing || drain.record.out_of_time()) return;
+  if (context_.clock.since(drain.record.created().cluster_ms()) < from_ms(limit_ms)) return;
+  job.finishing = true;
+  cluster::DrainRecord record = drain.record;
+  record.set_out_of_time(true);
+  store::Transaction transaction{.conditions = {helpers_.membership.term()}};
+  swap_in(transaction, keys::kDrain + drain.name, drain.revision, record);
+  context_.commit(std::move(transaction), [this, name = drain.name](const store::Outcome&) {
+    if (const auto job = jobs_.find(name); job != jobs_.end()) job->second.finishing = false;
+  });
 }
 
 void Drainer::finish_if_done(Job& job, const Drain& drain) {
@@ -361,9 +447,12 @@ void Drainer::finish_if_done(Job& job, const Drain& drain) {
   for (auto& [host, source] : job.sources) survey(source, drain);
   if (std::ranges::any_of(job.sources, busy)) return plan_soon();
   // A VM that has left is no longer its old host's, a moment before its migration is recorded as complete.
-  for (const auto& name : fleet.unfinished_migrations()) {
-    const Migration& migration = *fleet.migration(name);
-    if (drain.hosts.contains(migration.stored().source()) && !migration.record.released_vm()) return;
+  for (const std::string& host : drain.hosts) {
+    for (const std::string& name : fleet.migrations_of_host(host)) {
+      const Migration& migration = *fleet.migration(name);
+      if (migration.stored().source() == host && !is_finished(migration.stored()) && !migration.record.released_vm())
+        return;
+    }
   }
 
   job.finishing = true;

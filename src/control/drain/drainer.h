@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "control/drain/redirection.h"
 #include "control/migrations/pacing.h"
 #include "control/migrations/planner.h"
 #include "control/status/views.h"
@@ -46,6 +47,8 @@ class Drainer : public Fleet::Listener {
     // It has a migration with state to send, whoever started that.
     bool sending = false;
     Pipeline pipeline;
+    // The hosts that VMs are leaving to make room for this one's.
+    Names clearing;
 
     Bytes bytes_left() const { return queued_bytes + pipeline.unsent_bytes(); }
     bool goes_after(const Source& other) const;
@@ -53,6 +56,8 @@ class Drainer : public Fleet::Listener {
   using Weights = std::map<std::string, cluster::Gossip::Weight>;
   struct Job {
     std::map<std::string, Source> sources;
+    // See host_order.h. Absent until it has been worked out.
+    std::optional<Names> first;
     bool finishing = false;
   };
 
@@ -61,6 +66,7 @@ class Drainer : public Fleet::Listener {
   void on_migration(const Migration& migration) override;
   void on_drain(const Drain& drain) override;
 
+  void end_job(const std::string& name);
   void plan_soon();
   void plan();
   void tick();
@@ -71,14 +77,19 @@ class Drainer : public Fleet::Listener {
   void publish_bytes_left();
   void publish_weights(const std::vector<const Drain*>& drains);
   void add_weights(const Drain& drain, double scale, Weights& weights) const;
+  const Names& hosts_that_go_first(Job& job);
   void start_migrations(Job& job, const Drain& drain);
+  bool is_called_for(const Source& source, const Drain& drain, Bytes mean_left) const;
   bool start_next(Source& source, const Drain& drain);
+  void end_if_out_of_time(Job& job, const Drain& drain);
   void finish_if_done(Job& job, const Drain& drain);
 
   Context& context_;
   Helpers helpers_;
+  Redirector redirector_;
   // By drain, for those that are not over.
   std::map<std::string, Job> jobs_;
+  Index jobs_by_host_;
   bool weights_due_ = false;
   Time next_plan_;
   Alarm plan_;

@@ -1,4 +1,5 @@
-// Finds the attempts that would end late, and asks whether starting again would pay. See journal/drain-scheduling.md.
+// Finds the attempts that would finish late, and asks whether starting again would pay. See
+// journal/drain-scheduling.md.
 #include "control/drain/redirection.h"
 
 namespace baton::control {
@@ -6,86 +7,110 @@ namespace {
 
 // So that no VM is passed around.
 constexpr uint32_t kMostAttempts = 3;
+constexpr double kMostSentShare = 0.25;
 // From the decision until the next attempt is sending.
 constexpr Duration kChangeOver = 500ms;
 // Rates are only roughly known.
-constexpr double kMargin = 1.1;
-constexpr double kMostSentShare = 0.5;
-
-struct Laggard {
-  const Vm* vm = nullptr;
-  const Host* destination = nullptr;
-  // Its source is sending to that destination now.
-  bool served = false;
-  // How long it will take where it is.
-  Duration time_left{};
-};
-
-// Nothing unless its attempt will hold the drain up, and could be taken back at little cost.
-std::optional<Laggard> assess(const Vm& vm, const Fleet& fleet, const Reports& reports, const Placement& placement) {
-  const cluster::Attempt& attempt = vm.record.attempt();
-  const Host* destination = fleet.host(attempt.destination());
-  if (!destination || !placement.is_slow(*destination)) return std::nullopt;
-  const Migration* migration = fleet.migration(attempt.migration());
-  if (!migration || migration->record.pinned() || migration->stored().attempts() >= kMostAttempts) return std::nullopt;
-  const v1::Progress& progress = reports.of_migration(migration->name).progress;
-  if (attempt.state() != cluster::Attempt::OPEN || progress.attempt() != attempt.number()) return std::nullopt;
-  // What has been sent, and not what is left: a guest that keeps writing is no reason to start again.
-  const Bytes sent{progress.tally().sent_bytes()};
-  if (sent.real() >= kMostSentShare * vm.size.real()) return std::nullopt;
-
-  const bool served = reports.of_migration(migration->name).path_rate.known();
-  const Duration time_left =
-      std::max(placement.time_to_receive(*destination, {}),
-               served ? 0s : placement.time_if_sent_last(*vm.owner, *destination, vm.size - sent));
-  if (time_left <= placement.time_left_in_drains()) return std::nullopt;
-  return Laggard{&vm, destination, served, time_left};
-}
-
-bool is_better_off_elsewhere(const Laggard& laggard, const Fleet& fleet, const Reports& reports,
-                             const Placement& placement) {
-  const Vm& vm = *laggard.vm;
-  const cluster::Attempt& attempt = vm.record.attempt();
-  const Host& slow = *laggard.destination;
-  const Placement::Choice choice = placement.choose(Wish::to_migrate(vm, fleet));
-  const Host* other = choice.host;
-  if (!other || choice.doubts.any() || placement.width(*other) < Intakes::kSlowerBy * placement.width(slow))
-    return false;
-  if (other->spec().protocol() == v1::PROTOCOL_LEGACY) return false;
-
-  const Duration anew = std::max({placement.time_to_receive(*other, vm.size), placement.time_to_send(*vm.owner),
-                                  kChangeOver + placement.time_if_sent_alone(*other, vm.size),
-                                  kChangeOver + reports.load_time(vm).value_or(0s)});
-  const Duration age = from_ms(reports.of_migration(attempt.migration()).progress.at_ms());
-  const bool in_time = age + 2 * anew < from_ms(attempt.settings().deadline_ms());
-  return in_time && scaled(anew, kMargin) < laggard.time_left;
-}
+constexpr double kMargin = 1.2;
+// What a host's senders must be leaving unused, as a multiple of its peak. Tenants' flows alone make it about 0.5.
+constexpr double kUnusedOverPeak = 1.5;
+// The share of the drain's remaining time for which a plateau must have lasted. Other hosts have work for longer.
+constexpr double kPatience = 0.1;
 
 }  // namespace
 
-std::vector<const Vm*> worth_redirecting(std::span<const Host* const> sources, const Fleet& fleet,
-                                         const Reports& reports, const Placement& placement) {
-  std::vector<Laggard> laggards;
+std::vector<const Vm*> Redirector::choose(std::span<const Host* const> sources) {
+  std::map<std::string, Arrivals> by_destination;
+  // Where a rack's hosts take turns with reservations, their rates say nothing about destinations.
+  std::set<std::string> taking_turns;
   for (const Host* source : sources) {
-    for (const Vm* vm : source->vms) {
-      if (vm->owner != source) continue;
-      if (const std::optional<Laggard> laggard = assess(*vm, fleet, reports, placement)) laggards.push_back(*laggard);
-    }
+    if (reports_.of_host(source->name).traffic.reservation() != 0) taking_turns.insert(source->spec().rack());
   }
-  // Those that still wait for their turn lose nothing. Small VMs suit a slow host best.
-  std::ranges::stable_sort(laggards, std::greater{}, [](const Laggard& laggard) {
-    return std::tuple{!laggard.served, laggard.time_left, laggard.vm->size};
-  });
+  for (const Host* source : sources) {
+    if (!taking_turns.contains(source->spec().rack())) add_attempts_of(*source, by_destination);
+  }
 
   std::vector<const Vm*> chosen;
-  std::set<const Host*> relieved;
-  for (const Laggard& laggard : laggards) {
-    if (relieved.contains(laggard.vm->owner) || relieved.contains(laggard.destination)) continue;
-    if (!is_better_off_elsewhere(laggard, fleet, reports, placement)) continue;
-    relieved.insert({laggard.vm->owner, laggard.destination});
-    chosen.push_back(laggard.vm);
+  for (auto& [name, arrivals] : by_destination) {
+    const Host* destination = context_.fleet.host(name);
+    const Rate capacity = destination ? capacity_of(*destination, arrivals.unused) : Rate{};
+    if (!capacity.known()) continue;
+    std::ranges::stable_sort(arrivals.vms, {}, [&](const Vm* vm) { return share_sent(*vm); });
+    const auto vm =
+        std::ranges::find_if(arrivals.vms, [&](const Vm* each) { return should_move(*each, *destination, capacity); });
+    if (vm != arrivals.vms.end()) chosen.push_back(*vm);
   }
   return chosen;
+}
+
+// Paths that share a bottleneck get about equal rates. So any path could have what the source's fastest has, and
+// whatever the source is sending less than it has done.
+void Redirector::add_attempts_of(const Host& source, std::map<std::string, Arrivals>& by_destination) const {
+  std::map<std::string, Rate> busy_paths;
+  Rate fastest;
+  for (const Vm* vm : source.vms) {
+    const cluster::Attempt& attempt = vm->record.attempt();
+    if (vm->owner != &source || !vm->record.has_attempt()) continue;
+    const Reports::OfMigration& report = report_on(*vm);
+    if (report.progress.attempt() != attempt.number()) continue;
+    by_destination[attempt.destination()].vms.push_back(vm);
+    if (report.path_rate.known()) busy_paths[attempt.destination()] = report.path_rate;
+    fastest = std::max(fastest, report.path_rate);
+  }
+  const cluster::Traffic& traffic = reports_.of_host(source.name).traffic;
+  const Rate peak = reports_.present_rates().of(source.name, context_.now(), {}).peak;
+  const auto sending = static_cast<double>(traffic.bytes_per_s());
+  const double offered = fastest.bytes_per_s + std::max(peak.bytes_per_s - sending, 0.0);
+  for (const auto& [destination, rate] : busy_paths) {
+    by_destination[destination].unused.bytes_per_s += offered - rate.bytes_per_s;
+  }
+}
+
+// Unknown unless its link has been found to be full, and it has not received clearly more since. Only a host that would
+// finish late even at its peak is judged at all, so that chance has few occasions to mislead.
+Rate Redirector::capacity_of(const Host& host, Rate unused) {
+  const auto [peak, plateau, received] = placement_.ingress(host);
+  const Duration drain = placement_.time_left_in_drains();
+  if (plateau > std::max(scaled(drain, kPatience), kChangeOver)) {
+    const Rate rate = Rate::of(received, plateau);
+    const bool late = peak.time_for(placement_.incoming(host)) > scaled(drain, kMargin);
+    if (late && unused.bytes_per_s > kUnusedOverPeak * peak.bytes_per_s) capacities_[host.name] = rate;
+    const Rate* known = find(capacities_, host.name);
+    if (known && rate.bytes_per_s > kMargin * known->bytes_per_s) capacities_.erase(host.name);
+  }
+  const Rate* known = find(capacities_, host.name);
+  return known ? *known : Rate{};
+}
+
+bool Redirector::should_move(const Vm& vm, const Host& destination, Rate capacity) const {
+  const cluster::Attempt& attempt = vm.record.attempt();
+  const Migration* migration = context_.fleet.migration(attempt.migration());
+  if (!migration || migration->record.pinned() || migration->stored().attempts() >= kMostAttempts) return false;
+  if (attempt.state() != cluster::Attempt::OPEN || share_sent(vm) >= kMostSentShare) return false;
+
+  // It finishes with all else that its destination is to receive. One that waits for its turn may be its source's last.
+  const Duration turn = placement_.time_to_send(*vm.owner);
+  const Duration if_last = report_on(vm).path_rate.known() ? 0s : turn + capacity.time_for(vm.size);
+  const Duration time_left = std::max(capacity.time_for(placement_.incoming(destination)), if_last);
+  if (time_left <= placement_.time_left_in_drains()) return false;
+
+  const Placement::Choice choice = placement_.choose(Wish::to_migrate(vm, context_.fleet));
+  const Host* other = choice.host;
+  if (!other || choice.doubts.any() || other->spec().protocol() == v1::PROTOCOL_LEGACY) return false;
+  const Duration anew = std::max({placement_.time_to_receive(*other, vm.size), turn,
+                                  kChangeOver + placement_.time_if_sent_alone(*other, vm.size),
+                                  kChangeOver + reports_.load_time(vm).value_or(0s)});
+  const Duration age = from_ms(report_on(vm).progress.at_ms());
+  return scaled(anew, kMargin) < time_left && age + 2 * anew < from_ms(attempt.settings().deadline_ms());
+}
+
+const Reports::OfMigration& Redirector::report_on(const Vm& vm) const {
+  return reports_.of_migration(vm.record.attempt().migration());
+}
+
+// What has been sent, and not what is left: a guest that keeps writing is no reason to start again.
+double Redirector::share_sent(const Vm& vm) const {
+  return Bytes{report_on(vm).progress.tally().sent_bytes()}.real() / std::max(vm.size.real(), 1.0);
 }
 
 }  // namespace baton::control

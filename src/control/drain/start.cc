@@ -19,16 +19,20 @@ v1::Drain describe_drain(const v1::StartDrainRequest& request, const Names& host
   *drain.mutable_limits() = request.limits();
   *drain.mutable_settings() = with_defaults(request.settings());
   drain.set_priority(request.priority());
+  if (request.has_overrides()) *drain.mutable_overrides() = request.overrides();
   drain.set_hosts(hosts.size());
   return drain;
 }
 
-absl::StatusOr<NewDrain> plan_drain(const v1::StartDrainRequest& request, const Caller& owner, const Context& context) {
+absl::StatusOr<NewDrain> plan_drain(const v1::StartDrainRequest& request, const Caller& owner, const Context& context,
+                                    std::optional<uint64_t> noticed_at) {
   absl::StatusOr<Names> hosts = select_hosts_to_cordon(request.selector(), request.force(), context.fleet);
   if (!hosts.ok()) return hosts.status();
-  size_t unfinished = 0;
-  for (const auto& [name, drain] : context.fleet.drains()) unfinished += !is_over(drain.stored());
-  if (unfinished >= kMostUnfinished) return overloaded("unfinished drains");
+  // A rollout keeps to a limit of its own, and takes nothing from this one.
+  size_t most = kMostUnfinished;
+  for (const auto& [name, rollout] : context.fleet.rollouts())
+    most += rollout.hosts_in[v1::RolloutHost::EMPTYING].size();
+  if (context.fleet.unfinished_drains().size() >= most) return overloaded("unfinished drains");
 
   cluster::DrainRecord record;
   v1::Drain& drain = *record.mutable_drain() = describe_drain(request, *hosts);
@@ -36,6 +40,7 @@ absl::StatusOr<NewDrain> plan_drain(const v1::StartDrainRequest& request, const 
   drain.set_created_at(context.wall_ms());
   *record.mutable_created() = context.moment();
   record.set_generation(context.store.position().generation());
+  if (noticed_at) record.set_noticed_at(*noticed_at);
   record.mutable_hosts()->Add(hosts->begin(), hosts->end());
   store::Transaction transaction;
   swap_in(transaction, keys::kDrain + drain.name(), 0, record);

@@ -1,6 +1,8 @@
 // Batches gossip.
 #include "control/hosts/gossiper.h"
 
+#include "control/hosts/reports.h"
+
 namespace baton::control {
 namespace {
 
@@ -9,13 +11,32 @@ constexpr Duration kAtMostEvery = 5ms;
 constexpr Duration kGuestsEvery = 1s;
 // After an outage of the whole store, whoever notices its return first should not be sent every host.
 constexpr Duration kSteadyAfter = 1s;
+// A controller that is late calls no host unreachable, so one that stays late must leave its racks to another.
+constexpr Duration kLongestLateness = 10s;
 // With one more heartbeat of the largest size, it still fits a message. So one host cannot get the others' news lost.
 constexpr Bytes kLargestBatch = 1_MiB;
 
+// Events come only once.
+void drop_routine_progress(cluster::HostHeartbeat& heartbeat) {
+  for (auto& vm : *heartbeat.mutable_vms()) {
+    if (vm.progress().events().empty()) vm.clear_progress();
+  }
+}
+
 }  // namespace
 
-Gossiper::Gossiper(Context& context, Membership& membership, const Sessions& sessions)
-    : context_(context), membership_(membership), sessions_(sessions), alarm_(context.timers, [this] { send(); }) {}
+void drop_progress(cluster::Gossip& gossip) {
+  for (auto& report : *gossip.mutable_reports()) {
+    for (auto& vm : *report.mutable_heartbeat()->mutable_vms()) vm.clear_progress();
+  }
+}
+
+Gossiper::Gossiper(Context& context, Membership& membership, const Barrier& barrier, const Sessions& sessions)
+    : context_(context),
+      membership_(membership),
+      barrier_(barrier),
+      sessions_(sessions),
+      alarm_(context.timers, [this] { send(); }) {}
 
 void Gossiper::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat, bool urgent) {
   if (membership_.colleagues().empty()) return;
@@ -55,21 +76,35 @@ void Gossiper::send() {
   gossip.Swap(&unsent_);
   unsent_bytes_ = {};
   gossip.set_from(context_.options.name);
+  if (barrier_.prompt_for() > 0s || !context_.fleet.ready()) prompt_at_ = sent_;
+  membership_.stand_aside(sent_ > prompt_at_ + kLongestLateness);
   const bool has_room = sessions_.size() < context_.options.most_hosts;
-  gossip.set_healthy(has_room && context_.fleet.ready() && context_.healthy_for() >= kSteadyAfter);
+  gossip.set_healthy(has_room && barrier_.prompt_for() > 0s && context_.healthy_for() >= kSteadyAfter);
+  gossip.set_takes_standbys(sessions_.takes_standbys());
   gossip.set_stamp(membership_.stamp());
-  if (membership_.planning()) gossip.set_next_probe_us(to_us(context_.probes.next(sent_) - sent_));
   if (sent_ >= guests_due_) {
     guests_due_ = sent_ + kGuestsEvery;
     std::vector<std::string> guests = sessions_.hosts_to_vouch_for();
     gossip.mutable_guests()->Add(guests.begin(), guests.end());
     if (context_.healthy()) membership_.vouch_for(std::move(guests));
   }
-  // One that looks dead may only have lost the store, and needs to hear where to send its hosts.
-  for (const auto& [name, colleague] : membership_.colleagues()) {
+  const auto tell = [&](const Membership::Colleague& colleague) {
     gossip.clear_echo();
     if (colleague.stamp) gossip.set_echo(*colleague.stamp);
     context_.network.gossip(colleague.address, gossip);
+  };
+  const Membership::Colleague* planner = find(membership_.colleagues(), context_.fleet.planner().value);
+  if (planner) tell(*planner);
+  // The others need progress only to show it.
+  for (auto& report : *gossip.mutable_reports()) {
+    const auto has_progress = [](const auto& vm) { return vm.has_progress(); };
+    if (std::ranges::none_of(report.heartbeat().vms(), has_progress)) continue;
+    const bool has_turn = ++progress_reports_[report.host()] % reports_for_each_heeded(context_.fleet) == 0;
+    if (!has_turn) drop_routine_progress(*report.mutable_heartbeat());
+  }
+  // One that looks dead may only have lost the store, and needs to hear where to send its hosts.
+  for (const auto& [name, colleague] : membership_.colleagues()) {
+    if (&colleague != planner) tell(colleague);
   }
 }
 

@@ -1,13 +1,18 @@
 // Tells the other controllers what is too fleeting for the store, ten times a second and at once when it matters.
 #pragma once
 
+#include <unordered_map>
+
 #include "control/hosts/sessions.h"
 
 namespace baton::control {
 
+// Migrations' progress is most of what gossip costs, and no decision but the planner's rests on it.
+void drop_progress(cluster::Gossip& gossip);
+
 class Gossiper {
  public:
-  Gossiper(Context& context, Membership& membership, const Sessions& sessions);
+  Gossiper(Context& context, Membership& membership, const Barrier& barrier, const Sessions& sessions);
 
   void start() { alarm_.ring_soon(); }
   // A drain may be waiting for an `urgent` one.
@@ -23,10 +28,14 @@ class Gossiper {
 
   Context& context_;
   Membership& membership_;
+  const Barrier& barrier_;
   const Sessions& sessions_;
   cluster::Gossip unsent_;
   Bytes unsent_bytes_;
+  // How many each host has made.
+  std::unordered_map<std::string, size_t> progress_reports_;
   Time sent_;
+  Time prompt_at_;
   Time guests_due_;
   Alarm alarm_;
 };

@@ -175,10 +175,11 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   });
 }
 
-// A VM that has died on a cordoned host had better start elsewhere, than start there and have to move.
+// A VM that has died on a cordoned host had better start elsewhere, than start there and have to move. Not so one that
+// has a migration, which would then be reported completed though the VM had only been recovered.
 bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const {
   const Vm* vm = change.kind() == cluster::Change::RECOVER ? context_.fleet.vm(record.name()) : nullptr;
-  const bool should_leave = vm && vm->owner->cordoned() && can_start_elsewhere_(*vm);
+  const bool should_leave = vm && vm->owner->cordoned() && record.migration().empty() && can_start_elsewhere_(*vm);
   constexpr const char* kWhy = "its process ended while the host was cordoned";
   return (should_leave && migration::decline_restart(record, author.host, author.run, change, kWhy)) ||
          migration::apply_change(record, author.host, author.run, change);

@@ -20,6 +20,9 @@ constexpr Duration kUsualRound = 500ms;
 constexpr Duration kTestDisksEvery = 10s;
 // A choice of voters visits every host, so in a larger fleet it is made less often.
 constexpr Duration kRestForEachHost = 20us;
+// In a large one there are plenty of candidates, so only a change to a voter calls for a prompt choice.
+constexpr size_t kLargeFleet = 2000;
+constexpr Duration kSurveyEvery = 30s;
 
 bool has(const auto& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
@@ -43,12 +46,22 @@ void ask_to_sync(cluster::QuorumRecord& record, uint64_t revision) {
 }  // namespace
 
 Quorum::Quorum(Context& context, const Membership& membership, Sessions& sessions)
-    : context_(context), membership_(membership), sessions_(sessions), alarm_(context.timers, [this] { review(); }) {
+    : context_(context),
+      membership_(membership),
+      sessions_(sessions),
+      alarm_(context.timers, [this] { review(); }),
+      survey_(context.timers, [this] { choose_again(); }) {
   context.fleet.add_listener(*this);
   context.store.on_timeline([this] { review_soon(); });
 }
 
-void Quorum::on_host(const Host& /*host*/) {
+void Quorum::on_host(const Host& host) {
+  const bool can_wait =
+      context_.fleet.hosts().size() > kLargeFleet && !wanted_.empty() && std::ranges::count(wanted_, host.name) == 0;
+  can_wait ? survey_.ring_within(kSurveyEvery) : choose_again();
+}
+
+void Quorum::choose_again() {
   hosts_changed_ = true;
   alarm_.ring_by(std::max(next_choice_, context_.now()));
 }

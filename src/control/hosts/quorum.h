@@ -43,6 +43,7 @@ class Quorum : private Fleet::Listener {
   void review();
   void take_attendance(Record& record) const;
   bool has_heard_every_host(const Record& record) const;
+  void choose_again();
   void choose_voters(Record& record);
   void collect_syncs(Record& record);
   void test_disks(Record& record);
@@ -59,6 +60,7 @@ class Quorum : private Fleet::Listener {
   const Membership& membership_;
   Sessions& sessions_;
   Alarm alarm_;
+  Alarm survey_;
   bool writing_ = false;
   // What the voters were last asked to sync, and when this controller heard of that.
   uint64_t asked_ = 0;

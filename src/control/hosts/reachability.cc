@@ -14,8 +14,13 @@ constexpr size_t kMostWritesInFlight = 500;
 
 }  // namespace
 
-Reachability::Reachability(Context& context, const Membership& membership, const Sessions& sessions)
-    : context_(context), membership_(membership), sessions_(sessions), alarm_(context.timers, [this] { review(); }) {
+Reachability::Reachability(Context& context, const Membership& membership, const Barrier& barrier,
+                           const Sessions& sessions)
+    : context_(context),
+      membership_(membership),
+      barrier_(barrier),
+      sessions_(sessions),
+      alarm_(context.timers, [this] { review(); }) {
   context.fleet.add_listener(*this);
 }
 
@@ -30,7 +35,9 @@ void Reachability::on_session_changed(const Host& host) {
     // Hosts that have never been here are not missing, so a crowd of them shows only in how fast they come.
     const Duration earned = std::max(crowd_until_, context_.now()) - context_.now() + kWaitForEachMissing;
     const Duration wait = std::max<Duration>(earned, kWaitForEachMissing * std::ssize(doubts_));
-    crowd_until_ = context_.now() + std::min(wait, time_to_call_again());
+    // One that lost its place in a large crowd may wait out a call, and then be redirected.
+    const Duration longest = time_to_call_again() + 2 * Pulse::for_fleet(context_.fleet.hosts().size()).spread;
+    crowd_until_ = context_.now() + std::min(wait, longest);
   }
   suspect(host, time_to_call_again());
 }
@@ -40,7 +47,16 @@ void Reachability::on_host(const Host& host) {
 }
 
 void Reachability::on_shards_changed() {
-  for (const auto& [name, host] : context_.fleet.hosts()) suspect(host, time_to_find_us());
+  const Fleet& fleet = context_.fleet;
+  // Every missing host of a rack that was ours already is among these.
+  for (auto next = doubts_.begin(); next != doubts_.end();) suspect(fleet.hosts().at(next++->first), time_to_find_us());
+  const Names before = std::exchange(racks_, {});
+  for (const auto& [rack, hosts] : fleet.racks()) {
+    if (!membership_.serves(rack)) continue;
+    racks_.insert(racks_.end(), rack);
+    if (before.contains(rack)) continue;
+    for (const std::string& name : hosts) suspect(fleet.hosts().at(name), time_to_find_us());
+  }
 }
 
 void Reachability::on_vouched_for(const std::string& host) {
@@ -80,9 +96,9 @@ void Reachability::suspect(const Host& host, Duration grace) {
 void Reachability::review() {
   if (doubts_.empty()) return;
   alarm_.ring_within(kReviewEvery);
-  // Hosts are not welcomed while the store is out of reach.
-  const bool steady = context_.healthy_for() >= time_to_find_us();
-  const bool may_accuse = context_.healthy() && context_.now() >= crowd_until_;
+  // Hosts are not welcomed while the store is out of reach, or while this controller is behind.
+  const bool steady = std::min(context_.healthy_for(), barrier_.prompt_for()) >= time_to_find_us();
+  const bool may_accuse = context_.healthy() && barrier_.prompt_for() > 0s && context_.now() >= crowd_until_;
   const Duration elapsed = std::min(context_.now() - std::exchange(reviewed_at_, context_.now()), kReviewEvery);
   for (auto& [name, due] : doubts_) {
     if (const auto missing = missing_.find(name); missing != missing_.end())

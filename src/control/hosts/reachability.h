@@ -10,7 +10,7 @@ namespace baton::control {
 
 class Reachability : public Fleet::Listener {
  public:
-  Reachability(Context& context, const Membership& membership, const Sessions& sessions);
+  Reachability(Context& context, const Membership& membership, const Barrier& barrier, const Sessions& sessions);
 
   // Its session here began or ended.
   void on_session_changed(const Host& host);
@@ -37,7 +37,10 @@ class Reachability : public Fleet::Listener {
 
   Context& context_;
   const Membership& membership_;
+  const Barrier& barrier_;
   const Sessions& sessions_;
+  // Those that this controller served when the controllers last changed.
+  Names racks_;
   // Hosts whose record may be wrong, and when to put it right.
   std::map<std::string, Time> doubts_;
   // Hosts that are recorded as up, and were not here when their racks were last ours.

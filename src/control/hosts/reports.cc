@@ -14,10 +14,10 @@ constexpr Duration kRefusalLasts = 5s;
 constexpr Duration kWarningLasts = 15s;
 
 template <typename Report>
-const Report& or_empty(const std::map<std::string, Report>& reports, const std::string& name) {
+const Report& or_empty(const std::unordered_map<std::string, Report>& reports, const std::string& name) {
   static const Report kEmpty{};
-  const Report* report = find(reports, name);
-  return report ? *report : kEmpty;
+  const auto report = reports.find(name);
+  return report == reports.end() ? kEmpty : report->second;
 }
 
 // Drops every other sample, so that a long migration keeps its whole shape.
@@ -100,7 +100,8 @@ bool Reports::blocks_a_claim(const std::string& host, uint64_t run) const {
 }
 
 bool Reports::awaits_clock_of(const Host& host) const {
-  return host.record.machine().echoes_clock() && !of_host(host.name).clock.read(host, context_.clock);
+  // A legacy peer of another make names no boot, and echoes no clock.
+  return !host.record.machine().boot_id().empty() && !of_host(host.name).clock.read(host, context_.clock);
 }
 
 void Reports::on_agent_refused(const cluster::RefusedAgent& agent) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <unordered_map>
 
 #include "control/hosts/host_clock.h"
 #include "control/hosts/send_rates.h"
@@ -13,6 +14,12 @@ namespace baton::control {
 
 // A host speaks only of the VMs that it owns or is receiving.
 bool may_report_on(const Host& host, const Vm& vm);
+
+// For work that can do with only some of the reports of each migration. It then costs no more than 500 migrations
+// would.
+inline size_t reports_for_each_heeded(const Fleet& fleet) {
+  return 1 + fleet.running_migrations() / 500;
+}
 
 class Reports : public Fleet::Listener {
  public:
@@ -101,18 +108,18 @@ class Reports : public Fleet::Listener {
   void on_progress(const std::string& migration, const v1::Progress& progress);
 
   Context& context_;
-  std::map<std::string, OfHost> hosts_;
-  std::map<std::string, OfVm> vms_;
+  std::unordered_map<std::string, OfHost> hosts_;
+  std::unordered_map<std::string, OfVm> vms_;
   // By VM.
   std::map<std::string, ClaimReport> claims_;
   std::map<std::string, Warning> warnings_;
   std::map<std::string, Refusal> refusals_;
   std::map<std::string, Refusal> refusals_with_vms_;
-  std::map<std::string, OfMigration> migrations_;
+  std::unordered_map<std::string, OfMigration> migrations_;
   // Migrations that are over and still have their whole report, oldest first.
   std::deque<std::string> past_;
   Rate last_rate_;
-  // The first spans several probes and handovers. The second spans the swings of a contest with tenants' TCP.
+  // The first spans several handovers. The second spans the swings of a contest with tenants' TCP.
   SendRates present_rates_{3s};
   SendRates usual_rates_{15s};
   std::map<Likeness, Duration> load_times_;

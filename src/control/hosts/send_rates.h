@@ -1,8 +1,8 @@
 // What each host's migrations have sent lately. A single report covers too short a time to base a forecast on.
 #pragma once
 
-#include <map>
 #include <string>
+#include <unordered_map>
 
 #include "base/units.h"
 #include "baton/cluster.pb.h"
@@ -60,7 +60,7 @@ class SendRates {
   double weight_of(Duration span) const;
 
   Duration memory_;
-  std::map<std::string, Sender> senders_;
+  std::unordered_map<std::string, Sender> senders_;
   // When any host last reported, and since when one always has.
   Time heard_at_{};
   Time busy_since_{};

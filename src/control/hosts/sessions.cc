@@ -86,7 +86,11 @@ Sessions::Session* Sessions::session_of(const std::string& host) {
 void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   Session* from = session(id);
   if (!from && message.has_hello()) return on_hello(id, message.hello());
-  if (!from) return context_.network.hang_up(id);
+  if (!from && message.has_standby()) return standbys_.on_standby(id, message.standby(), sessions_.size());
+  if (!from) {
+    standbys_.remove(id);
+    return context_.network.hang_up(id);
+  }
   from->heard = context_.now();
   if (!from->host) return on_message_before_welcome(*from, message);
   if (message.has_heartbeat()) return listener_.on_heartbeat(*from->host, message.heartbeat());
@@ -153,6 +157,7 @@ HostWrites::Done Sessions::relay_to(Session& session) {
 }
 
 void Sessions::on_hello(SessionId id, const cluster::Hello& hello) {
+  const bool stood_by = standbys_.remove(id);
   if (const absl::Status status = validate(hello.spec()); !status.ok()) {
     context_.observer.on_note("host_refused", hello.spec().name().substr(0, 64), std::string(status.message()));
     return context_.network.hang_up(id);
@@ -168,6 +173,9 @@ void Sessions::on_hello(SessionId id, const cluster::Hello& hello) {
   Session& session = sessions_.try_emplace(id, *this, id).first->second;
   session.hello = hello;
   session.heard = context_.now();
+  standbys_.make_room(sessions_.size());
+  // Its controller may have crashed so lately that it still looks well.
+  if (stood_by) redirected_[hello.spec().name()] = context_.now();
   const bool full = sessions_.size() > context_.options.most_hosts;
   if (redirect(session, full || has_lost_store(0s))) return;
   full ? close(session) : admit_when_fresh(id, true);
@@ -349,6 +357,7 @@ bool Sessions::redirect(Session& session, bool anywhere) {
 }
 
 void Sessions::on_lost(SessionId id) {
+  standbys_.remove(id);
   const auto node = sessions_.extract(id);
   if (!node || !node.mapped().host) return;
   const Host& host = *node.mapped().host;
@@ -382,6 +391,7 @@ void Sessions::on_shards_changed() {
     const Pulse pulse = Pulse::for_fleet(context_.fleet.hosts().size());
     takeover_until_ = std::max(takeover_until_, context_.now() + 2 * (pulse.silence + pulse.spread));
   }
+  standbys_.on_controllers_changed();
   guests_.clear();
   for (const auto& [name, session] : by_host_) {
     if (!membership_.serves(session->host->spec().rack())) guests_.insert(name);
@@ -532,9 +542,9 @@ void Sessions::send_heartbeat(const std::string& host) {
 void Sessions::on_pulse(Session& session) {
   if (!session.host) {
     const Time given_up = session.heard + kRefusedAgentSilence;
-    return context_.now() >= given_up ? close(session) : session.alarm.ring_by(given_up);
+    return context_.timers.due() >= given_up ? close(session) : session.alarm.ring_by(given_up);
   }
-  if (context_.now() > session.heard + session.pulse.patience) return close(session);
+  if (context_.timers.due() > session.heard + session.pulse.patience) return close(session);
   // Another controller may have the store, even if this one knows of none. In a large fleet it may only be busy.
   if (barrier_.out_of_touch(2 * session.pulse.spread)) return close(session);
   const bool busy = std::ranges::any_of(session.host->vms, [](const Vm* vm) { return vm->record.has_attempt(); });
@@ -574,6 +584,10 @@ void Sessions::send_heartbeat(Session& session) {
   heartbeat.set_spread_ms(to_ms(session.pulse.spread));
   heartbeat.set_idle_ms(to_ms(session.pulse.idle));
   if (const auto* next = membership_.best_colleague(session.host->spec().rack())) heartbeat.set_fallback(next->address);
+  if (context_.fleet.hosts().size() >= context_.options.standbys_from_hosts) {
+    heartbeat.set_controller(context_.options.name);
+    if (const auto* next = membership_.standby_for(session.host->spec().rack())) heartbeat.set_standby(next->address);
+  }
   send(session, std::move(message));
 }
 

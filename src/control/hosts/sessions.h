@@ -8,6 +8,7 @@
 
 #include "control/cluster/barrier.h"
 #include "control/hosts/host_writes.h"
+#include "control/hosts/standbys.h"
 #include "control/hosts/unrecorded.h"
 #include "control/revocations/revocation_list.h"
 
@@ -66,6 +67,8 @@ class Sessions : public Fleet::Listener {
   // Those that another controller might otherwise call unreachable.
   std::vector<std::string> hosts_to_vouch_for() const;
   size_t size() const { return by_host_.size(); }
+  size_t standbys() const { return standbys_.size(); }
+  bool takes_standbys() const { return standbys_.has_room(sessions_.size()); }
 
  private:
   struct Session {
@@ -146,6 +149,7 @@ class Sessions : public Fleet::Listener {
   Listener& listener_;
   HostWrites writes_;
   UnrecordedLists unrecorded_;
+  Standbys standbys_{context_, membership_};
   LostRevocations lost_revocations_{context_};
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;

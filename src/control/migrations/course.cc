@@ -6,6 +6,10 @@
 #include <algorithm>
 
 #include "control/hosts/unrecorded.h"
+#include "control/migrations/default_deadline.h"
+#include "control/migrations/schedule.h"
+#include "control/migrations/vm_policy.h"
+#include "control/placement/reasons.h"
 #include "migration/allowance.h"
 #include "migration/ending.h"
 #include "migration/interruption.h"
@@ -27,6 +31,8 @@ constexpr Duration kTimeToAnswerAnOffer = 3s;
 constexpr Duration kFirstBackoff = 50ms;
 constexpr Duration kLookForRoomEvery = 250ms;
 constexpr Duration kLookForHostsEvery = 500ms;
+// A wall clock may step, and an emergency drain may begin.
+constexpr Duration kLookAtScheduleEvery = 1s;
 // A source reports its progress twice in this long.
 constexpr Duration kJustHeard = 1s;
 
@@ -55,6 +61,7 @@ class Steering {
     if (record().restarts()) return await_restart();
     if (fleet_.is_dropped_by_its_drain(migration())) record().set_cancel(true);
     cancel_if_room_is_not_needed();
+    if (migration().state() != v1::Migration::CLEANING_UP) apply_policy(record(), vm_.policy());
     if (vm_.has_attempt()) withdraw_if_hopeless();
     if (vm_.has_attempt()) withdraw_if_cordoned();
     if (vm_.has_attempt()) withdraw_if_pools_differ();
@@ -155,7 +162,7 @@ class Steering {
  private:
   // A host runs one process under a name, and leaves an unrecorded one as it is.
   Wish wish_to_recover() const {
-    Wish wish = Wish::to_recover(*fleet_.vm(vm_.name()));
+    Wish wish = Wish::to_recover(*fleet_.vm(vm_.name()), fleet_);
     wish.excluded = hosts_named(vm_);
     for (const auto& [host, copy] : unrecorded_copies_of(vm_.name(), context_)) wish.excluded.push_back(host);
     return wish;
@@ -178,7 +185,13 @@ class Steering {
     course_.placed = &host;
     migration::reassign(vm_, HostName{host.name});
     vm_.set_newly_placed(true);
+    renew_notice();
     course_.notes.emplace_back("vm_reassigned", "to " + host.name);
+  }
+
+  // What was planned for its new host was not shown to it before.
+  void renew_notice() {
+    if (vm_.policy().notice_ms() != 0) vm_.set_notice_from(context_.clock.now_ms());
   }
 
   // `host` is the migration's source or its destination.
@@ -341,12 +354,21 @@ class Steering {
   v1::Failure why_cancelled() {
     if (migration().failure().reason() == v1::REASON_CANCELLED) return migration().failure();
     const char* why = record().deletes_vm() ? "an operator deleted its VM" : "an operator cancelled it";
+    if (const Drain* drain = fleet_.drain(migration().drain()); drain && drain->record.out_of_time())
+      why = "its drain's time limit passed";
     return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, why).failure();
+  }
+
+  void follow_first_copy() {
+    const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
+    if (const auto again = extend_default_deadline(record(), *fleet_.vm(vm_.name()), progress, age()))
+      revisit_in(*again);
   }
 
   void withdraw_if_hopeless() {
     const cluster::Attempt& attempt = vm_.attempt();
     if (attempt.state() != cluster::Attempt::OPEN) return;
+    follow_first_copy();
     const Host* source = fleet_.host(vm_.owner());
     const Host* destination = fleet_.host(attempt.destination());
     std::optional<cluster::Ending> ending = lost(source, attempt.source_run(), destination);
@@ -408,6 +430,7 @@ class Steering {
       *migration().mutable_failure() = change->failure();
     } else if (!says_less_than_the_last(ending)) {
       *migration().mutable_failure() = ending.failure();
+      migration().mutable_failure()->mutable_advice()->append(advice_on_budget(migration(), vm_.policy()));
     }
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());
     if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
@@ -495,6 +518,10 @@ class Steering {
       record().set_followed_at(context_.clock.now_ms());
     }
     if (const auto failure = reason_to_stop()) return fail_with(*failure);
+    if (migration().state() == v1::Migration::QUEUED) {
+      const Duration wait = wait_for_schedule(*fleet_.vm(vm_.name()), record(), context_);
+      if (wait > 0s) return revisit_in(std::min(wait, kLookAtScheduleEvery));
+    }
     const uint64_t now_ms = context_.clock.now_ms();
     const Duration until_retry = from_ms(record().retry_at() - std::min(record().retry_at(), now_ms));
     // No backoff is longer, but a new planner may have gone on from an old reading of the clock.
@@ -509,7 +536,7 @@ class Steering {
     }
     if (!is_timed_by(*source) && reports_.awaits_clock_of(*source)) return await_source();
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
-    const bool down = migration::is_down_after_failed_start(vm_);
+    const bool down = migration::is_down_after_failed_start(vm_) || migration::is_powered_off(vm_);
     // An agent of an older version does not record that a VM runs.
     const bool said_to_run = vm_.running_run() == source->record.run() || !source->record.has_machine();
     const bool started = said_to_run && vm_.epoch_run() != 0 && vm_.start_failures().empty();
@@ -538,6 +565,7 @@ class Steering {
     if (migration().failure().reason() == v1::REASON_PEER_LOST && still_lost) {
       return fail_with(v1::Failure{migration().failure()});
     }
+    if (record().pinned() && last && wish.rivals.near(*last)) return fail_with(is_beside(wish.rivals, *last));
     fail_with(record().pinned() && last ? placement_.explain(*last, wish.need) : placement_.explain(wish));
   }
 
@@ -550,13 +578,15 @@ class Steering {
   Placement::Choice choose_destination(const Wish& wish) {
     if (!record().pinned()) return placement_.choose(wish);
     const Host* destination = fleet_.host(migration().destination());
+    if (destination && wish.rivals.stay_near(*destination)) return {.reason = v1::REASON_NO_CAPACITY};
     if (!destination || wish.excludes(*destination)) return {};
     return placement_.consider(*destination, wish.need);
   }
 
   bool has_other_destination(const Host& source, const Host& destination) {
-    const Need need = Need::to_migrate(*fleet_.vm(vm_.name()));
-    return !record().pinned() && placement_.may_have_room({.need = need, .excluded = {source.name, destination.name}});
+    return !record().pinned() && placement_.may_have_room({.need = Need::to_migrate(*fleet_.vm(vm_.name())),
+                                                           .excluded = {source.name, destination.name},
+                                                           .rivals = {vm_.name(), vm_.policy(), fleet_}});
   }
 
   void leave_queue() {
@@ -587,6 +617,7 @@ class Steering {
     attempt.set_destination_address(destination.spec().peer_address());
     attempt.set_only_destination(!has_other_destination(source, destination));
     *attempt.mutable_settings() = migration().settings();
+    attempt.set_priority(urgency_of(migration()));
     attempt.set_started_at(record().started().cluster_ms());
     if (is_timed_by(source)) attempt.set_started_on_source_ms(record().started_on_source_ms());
     attempt.set_clock_generation(context_.clock.generation());
@@ -610,6 +641,7 @@ class Steering {
 
   void complete() {
     migration().clear_failure();
+    renew_notice();
     if (record().attempt() == vm_.last_attempt())
       record().set_destination_pause_us(vm_.ending().destination_pause_us());
     finish(v1::Migration::COMPLETED);
@@ -672,16 +704,20 @@ bool seeks_a_host(const Vm& vm, const Fleet& fleet, bool if_paused) {
   });
 }
 
-cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings) {
+cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings,
+                                       const v1::Overrides& overrides) {
   cluster::MigrationRecord record;
   v1::Migration& migration = *record.mutable_migration();
   migration.set_name(context.new_name("m"));
   migration.set_vm(vm.name);
   migration.set_source(vm.record.owner());
   *migration.mutable_settings() = settings;
+  set_default_deadline(record, vm, context.fleet);
   migration.set_created_at(context.wall_ms());
   *record.mutable_created() = context.moment();
   record.set_generation(context.store.position().generation());
+  if (overrides.budget() || overrides.emergency()) *migration.mutable_overrides() = overrides;
+  apply_policy(record, vm.record.policy());
   return record;
 }
 

@@ -45,7 +45,8 @@ void finish_if_clean(Course& course, Context& context, const Reports& reports, c
 // Whether a migration, a fence or a drain would move it. `if_paused` is the answer for a drain that is paused.
 bool seeks_a_host(const Vm& vm, const Fleet& fleet, bool if_paused);
 
-cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings);
+cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings,
+                                       const v1::Overrides& overrides = {});
 // Passes a migration's cancellation and settings on to its open attempt.
 void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord& vm);
 // The hosts that have yet to clean up after this migration.

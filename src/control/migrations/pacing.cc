@@ -43,7 +43,9 @@ void order_departures(std::vector<const Vm*>& queue, std::set<Likeness> scouted,
     const bool scout = !load && scouted.insert(vm->likeness).second;
     haste[vm] = scout ? INT_MAX : std::bit_width(static_cast<uint64_t>(load.value_or(0s) / kSlowLoad));
   }
-  std::ranges::stable_sort(queue, std::greater{}, [&](const Vm* vm) { return haste.at(vm); });
+  std::ranges::stable_sort(queue, std::greater{}, [&](const Vm* vm) {
+    return std::pair{vm->record.policy().priority(), haste.at(vm)};
+  });
   std::ranges::reverse(queue);
 }
 
@@ -73,8 +75,16 @@ bool Pipeline::has_room_for(Bytes size, Duration deadline) const {
   const bool about_to_idle = queued < std::min(kLeadTime, allowance / 4);
   if (!about_to_idle && queued + rate.time_for(size) > allowance) return false;
   if (unsent_attempts_ < fewest_unsent_) return true;
-  // A slow device loads while the attempts before it are sent, if it is opened early enough.
-  return rate_.known() && queued < kLeadTime + scaled(longest_load_, 1.5);
+  return rate_.known() && queued < lead();
+}
+
+// A slow device loads while the attempts before it are sent, if it is opened early enough.
+Duration Pipeline::lead() const {
+  return kLeadTime + scaled(longest_load_, 1.5);
+}
+
+bool Pipeline::is_running_dry() const {
+  return unsent_attempts_ == 0 || (rate_.known() && rate_.time_for(unsent_bytes_) < lead() / 2);
 }
 
 void Pipeline::add(Bytes size) {

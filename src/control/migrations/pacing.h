@@ -11,7 +11,7 @@ namespace baton::control {
 
 // Puts the VM that should leave next last. Those whose devices load slowly go first, since other VMs can use the link
 // meanwhile; then big ones, which leaves short ones for the end. One of each untried likeness goes before them all,
-// unless one is on its way already (`scouted`).
+// unless one is on its way already (`scouted`). All of that is among VMs of one priority.
 void order_departures(std::vector<const Vm*>& queue, std::set<Likeness> scouted, const Reports& reports);
 
 // Whether a single migration of `size`, behind `ahead` on a link of that rate, should still be done well within its
@@ -26,6 +26,10 @@ class Pipeline {
   Pipeline(const cluster::Backlog& backlog, const std::vector<Bytes>& open, uint64_t ended);
 
   bool has_room_for(Bytes size, Duration deadline) const;
+  // How far ahead of its turn an attempt should be opened; and whether the link will be idle well before then.
+  Duration lead() const;
+  bool is_running_dry() const;
+  size_t unsent_attempts() const { return unsent_attempts_; }
   void add(Bytes size);
   Bytes unsent_bytes() const { return unsent_bytes_; }
 

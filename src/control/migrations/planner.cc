@@ -2,6 +2,8 @@
 #include "control/migrations/planner.h"
 
 #include "control/migrations/pacing.h"
+#include "control/migrations/schedule.h"
+#include "control/migrations/vm_policy.h"
 #include "control/placement/booking.h"
 #include "control/state/keys.h"
 #include "migration/ownership/record.h"
@@ -12,6 +14,7 @@ namespace {
 constexpr size_t kReviewsInOneTurn = 200;
 constexpr size_t kMostWritesInFlight = 4096;
 constexpr Duration kLookAtReleasedEvery = 100ms;
+constexpr Duration kLookAtLimitEvery = 250ms;
 
 bool same(const google::protobuf::MessageLite& left, const google::protobuf::MessageLite& right) {
   return left.SerializeAsString() == right.SerializeAsString();
@@ -83,15 +86,15 @@ void Planner::on_planner_changed() {
     revisits_.clear();
     ending_.clear();
     untallied_.clear();
+    waiting_for_limit_.clear();
+    waiting_urgencies_.clear();
     return;
   }
   for (const auto& name : fleet.unfinished_migrations()) on_migration(*fleet.migration(name));
   for (const auto& name : fleet.unstartable_vms()) review_soon(name);
   for (const auto& name : fleet.fenced_hosts()) on_host(*fleet.host(name));
   // No host will tidy a record that has no owner, or that is from before a restore.
-  for (const auto& [name, vm] : fleet.vms()) {
-    if (vm.record.deleting() || !vm.record.leftovers().empty()) review_soon(name);
-  }
+  for (const auto& name : fleet.untidy_vms()) review_soon(name);
   if (!takes_over) return;
   for (const auto& [order, name] : fleet.finished_migrations()) {
     const Migration& migration = *fleet.migration(name);
@@ -102,7 +105,10 @@ void Planner::on_planner_changed() {
 }
 
 void Planner::on_host(const Host& host) {
-  for (const Vm* vm : host.vms) {
+  // After a fence, the first to be reviewed gets what room there is.
+  std::vector<const Vm*> vms(host.vms.begin(), host.vms.end());
+  std::ranges::stable_sort(vms, std::greater{}, [](const Vm* vm) { return vm->record.policy().priority(); });
+  for (const Vm* vm : vms) {
     if (host.record.fenced() || !vm->record.migration().empty()) review_soon(vm->name);
   }
 }
@@ -110,6 +116,7 @@ void Planner::on_host(const Host& host) {
 void Planner::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
   if (vm) return review_soon(vm->name);
   revisits_.erase(before.name());
+  stop_waiting_for_limit(before.name());
   if (const auto name = untallied_.extract(before.name())) {
     if (const Migration* migration = context_.fleet.migration(name.mapped())) count_with(nullptr, *migration);
   }
@@ -159,10 +166,30 @@ bool Planner::may_start() const {
   return writing_.size() < std::min(window_.size(context_.now()), kMostWritesInFlight / 2) && is_below_fleet_limit();
 }
 
-// A source serves its attempts in the order of their deadlines, so those that are due later are not in the way.
+// The next place under the fleet's limit is kept for a more urgent one.
+bool Planner::is_outranked(const v1::Migration& migration) const {
+  return !waiting_urgencies_.empty() && *waiting_urgencies_.rbegin() > urgency_of(migration);
+}
+
+bool Planner::may_leave_queue(const Vm& vm, const v1::Migration& migration) {
+  if (is_below_fleet_limit()) return !is_outranked(migration) && source_has_time_for(vm, migration);
+  const bool is_due = wait_for_schedule(vm, context_.fleet.migration(migration.name())->record, context_) == 0s;
+  if (is_due && vm.owner->up()) {
+    waiting_urgencies_.insert(waiting_for_limit_[vm.name] = urgency_of(migration));
+    review_after(vm.name, kLookAtLimitEvery);
+  }
+  return false;
+}
+
+void Planner::stop_waiting_for_limit(const std::string& vm) {
+  if (const auto urgency = waiting_for_limit_.extract(vm))
+    waiting_urgencies_.erase(waiting_urgencies_.find(urgency.mapped()));
+}
+
+// A source serves its attempts by priority and then by deadline, so those that come later are not in the way.
 bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) const {
   // One with no process has no state to send.
-  if (migration::is_down_after_failed_start(vm.record)) return true;
+  if (migration::is_down_after_failed_start(vm.record) || migration::is_powered_off(vm.record)) return true;
   const Host& source = *vm.owner;
   const uint64_t due_ms = context_.clock.now_ms() + migration.settings().deadline_ms();
   Bytes ahead;
@@ -171,7 +198,8 @@ bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) 
     if (other->owner != &source || attempt.state() == cluster::Attempt::ASKED) continue;
     if (!other->record.has_attempt()) {
       if (starting_.contains(other->name)) ahead += other->size;
-    } else if (attempt.started_at() + attempt.settings().deadline_ms() <= due_ms) {
+    } else if (std::pair{-attempt.priority(), attempt.started_at() + attempt.settings().deadline_ms()} <=
+               std::pair{-urgency_of(migration), due_ms}) {
       ahead += unsent_in_first_round(*other, reports_);
     }
   }
@@ -210,6 +238,7 @@ void Planner::finish_released_migrations() {
 void Planner::review(const Vm& vm, bool redirect) {
   const Fleet& fleet = context_.fleet;
   revisits_.erase(vm.name);
+  stop_waiting_for_limit(vm.name);
   count_late_tally(vm);
   const Migration* migration = fleet.migration(vm.record.migration());
   const bool at_rest = vm.record.migration().empty() && vm.record.start_failures().empty() && !vm.record.deleting();
@@ -224,7 +253,7 @@ void Planner::review(const Vm& vm, bool redirect) {
   Course course{.vm = vm.record, .redirect = redirect};
   if (migration) course.migration = migration->record;
   const bool queued = migration && migration->stored().state() == v1::Migration::QUEUED;
-  const bool may_start = is_below_fleet_limit() && (!queued || source_has_time_for(vm, migration->stored()));
+  const bool may_start = queued && may_leave_queue(vm, migration->stored());
   advance(course, context_, reports_, placement_, may_start);
   if (course.clearing) room_maker_.begin(vm, course);
   if (course.revisit) review_after(vm.name, *course.revisit);
@@ -244,13 +273,16 @@ void Planner::review(const Vm& vm, bool redirect) {
 bool Planner::start(const Vm& vm, const Drain& drain) {
   if (is_writing(vm.name) || !vm.record.migration().empty() || !vm.owner->up()) return false;
   if (!context_.is_current(vm.record)) return false;
-  Course course{.vm = vm.record, .migration = new_migration(context_, vm, drain.stored().settings())};
+  const v1::Drain& asked = drain.stored();
+  Course course{.vm = vm.record, .migration = new_migration(context_, vm, asked.settings(), asked.overrides())};
   v1::Migration& migration = *course.migration->mutable_migration();
+  if (is_outranked(migration)) return false;
   migration.set_drain(drain.name);
   course.vm.set_migration(migration.name());
   advance(course, context_, reports_, placement_, true);
   if (course.clearing) room_maker_.begin(vm, course);
   if (migration.state() == v1::Migration::QUEUED) return false;
+  if (course.vm.has_attempt()) course.vm.mutable_attempt()->set_rank(starting_from(*vm.owner).size());
 
   store::Transaction transaction{.conditions = {{.key = keys::kDrain + drain.name, .revision = drain.revision}}};
   swap_in(transaction, keys::kMigration + migration.name(), 0, *course.migration);
@@ -265,6 +297,7 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
     // A write that is held until the next timeline would use up part of a deadline that it has already dated.
     transaction.conditions.push_back(context_.store.in_this_timeline());
     book_to_place(transaction, *course.placed, placement_.has_room_for_two_vms(*course.placed), context_);
+    keep_apart(transaction, vm.record.policy(), *course.placed, context_.fleet);
   }
   for (const auto& host : course.fenced) transaction.conditions.push_back({keys::kRun + host, keys::kFenced});
   if (course.erase_vm) {

@@ -29,7 +29,8 @@ class Planner : public Fleet::Listener {
   // Whether the fleet's limit, and the writes in flight, leave room for another of those.
   bool may_start() const;
   bool is_writing(const std::string& vm) const { return writing_.contains(vm); }
-  bool is_making_room_for(const std::string& vm) const { return room_maker_.is_at_work_for(vm); }
+  // Null unless VMs are leaving a host to make room for that one.
+  const Host* host_cleared_for(const std::string& vm) const { return room_maker_.host_cleared_for(vm); }
   // The VMs whose start from that host has not been answered. It may have committed long ago.
   const Names& starting_from(const Host& source) const { return starting_by_source_[source.name]; }
 
@@ -60,6 +61,9 @@ class Planner : public Fleet::Listener {
   void work();
   void finish_released_migrations();
   bool is_below_fleet_limit() const;
+  bool is_outranked(const v1::Migration& migration) const;
+  bool may_leave_queue(const Vm& vm, const v1::Migration& migration);
+  void stop_waiting_for_limit(const std::string& vm);
   bool source_has_time_for(const Vm& vm, const v1::Migration& migration) const;
   void review(const Vm& vm, bool redirect = false);
   void count_ending(const v1::Migration& migration);
@@ -83,6 +87,9 @@ class Planner : public Fleet::Listener {
   Names writing_;
   std::map<std::string, std::string> starting_;
   Index starting_by_source_;
+  // The urgency of each VM's queued migration that the fleet's limit held back at its last review; and all of those.
+  std::map<std::string, int32_t> waiting_for_limit_;
+  std::multiset<int32_t> waiting_urgencies_;
   // Migrations that a write of this planner's ends, or may have. Only the mirror is sure to learn whether it did.
   Names ending_;
   // By VM: the completed migration whose source has yet to send its tally.

@@ -3,6 +3,7 @@
 
 #include <fmt/ranges.h>
 
+#include "control/migrations/default_deadline.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
 
@@ -13,13 +14,14 @@ constexpr size_t kMostJobs = 256;
 constexpr Duration kReviewEvery = 100ms;
 
 // What an operator has allowed for one VM costs no other guest more than the defaults do. Retuning a migration says
-// nothing about any other VM.
+// nothing about any other VM, and nor does its VM's policy.
 v1::Settings for_a_bystander(const cluster::MigrationRecord& cause) {
-  const v1::Settings asked = with_defaults(cause.retuned() ? cause.first_settings() : cause.migration().settings());
+  const v1::Settings asked =
+      with_defaults(cause.has_first_settings() ? cause.first_settings() : cause.migration().settings());
   const v1::Settings usual = with_defaults({});
   v1::Settings settings;
   // A source serves the earliest deadline first, and this move is as urgent as the one that waits for it.
-  settings.set_deadline_ms(asked.deadline_ms());
+  if (asked.has_deadline_ms() && !cause.has_sent_at_default_deadline()) settings.set_deadline_ms(asked.deadline_ms());
   settings.set_pause_budget_ms(std::min(asked.pause_budget_ms(), usual.pause_budget_ms()));
   settings.set_max_throttle_percent(std::min(asked.max_throttle_percent(), usual.max_throttle_percent()));
   return with_defaults(settings);
@@ -36,7 +38,10 @@ void RoomMaker::begin(const Vm& vm, const Course& course) {
   if (jobs_.size() >= kMostJobs) return;
   const Clearing& clearing = course.clearing.value();
   const v1::Settings gentle = for_a_bystander(course.migration.value_or(cluster::MigrationRecord{}));
-  Job& job = jobs_[vm.name] = {vm.owner, clearing.host, {}, context_.now() + 2 * from_ms(gentle.deadline_ms())};
+  Duration longest{};
+  for (const Clearing::Move& move : clearing.moves)
+    longest = std::max(longest, first_deadline(gentle, *move.vm, context_.fleet));
+  Job& job = jobs_[vm.name] = {vm.owner, clearing.host, {}, context_.now() + 2 * longest};
   placement_.keep_room(vm, *clearing.host);
 
   store::Transaction transaction{.conditions = {membership_.term()}};

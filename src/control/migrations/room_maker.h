@@ -16,6 +16,8 @@ class RoomMaker {
   void begin(const Vm& vm, const Course& course);
   // Others are still moving for that VM.
   bool is_at_work_for(const std::string& vm) const;
+  // The host that they are leaving, or null.
+  const Host* host_cleared_for(const std::string& vm) const { return is_at_work_for(vm) ? jobs_.at(vm).host : nullptr; }
 
  private:
   struct Job {

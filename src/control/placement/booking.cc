@@ -44,4 +44,9 @@ void book_to_place(store::Transaction& transaction, const Host& host, bool leave
   transaction.conditions.push_back(unwritten_since_seen(host, context));
 }
 
+// No controller books under this name.
+void stop_bookings(store::Transaction& transaction, const std::string& host) {
+  transaction.puts.push_back({keys::kBooking + host, "cordon"});
+}
+
 }  // namespace baton::control

@@ -17,4 +17,8 @@ void after_creation(const store::Outcome& outcome, Context& context);
 // there before it has caught up. It still does so to stop a controller that is creating VMs there.
 void book_to_place(store::Transaction& transaction, const Host& host, bool leaves_room, const Context& context);
 
+// For a cordon's. Every transaction that would take room on the host, and was planned without knowing of this one,
+// fails.
+void stop_bookings(store::Transaction& transaction, const std::string& host);
+
 }  // namespace baton::control

@@ -26,6 +26,8 @@ bool may_be_moved_aside(const Vm& vm, const Vm& newcomer, const Fleet& fleet) {
   const bool at_rest = record.migration().empty() && record.leftovers().empty() && !record.deleting();
   const bool runs = record.epoch_run() != 0 && record.start_failures().empty();
   if (!at_rest || !runs || record.generation() != newcomer.record.generation()) return false;
+  // Nobody could have given it notice.
+  if (record.policy().notice_ms() != 0 || record.policy().has_window()) return false;
   const Names& earlier = fleet.migrations_of_vm(vm.name);
   if (earlier.empty()) return true;
   const v1::Migration& last = fleet.migration(*earlier.rbegin())->stored();
@@ -75,7 +77,7 @@ std::optional<Clearing> ClearingSearch::run(const Wish& wish, Draft& draft, cons
   for (const auto& [lacking, host] : hosts) {
     if (auto clearing = clear(*host, wish, draft, fleet)) return clearing;
   }
-  in_vain_[key] = memory_bytes;
+  if (wish.rivals.empty()) in_vain_[key] = memory_bytes;
   return std::nullopt;
 }
 

@@ -1,8 +1,7 @@
 // Estimates how fast each host and each rack can receive, from what is declared and from what they have received.
 //
-// The most that a host has received is only a lower bound: it may never have been sent more. A full link shows in two
-// ways together: the host's rate is steady, and its sources get far more through their other paths. Placement can
-// afford to act on a lower bound. Redirection throws bytes away, and waits for that evidence.
+// The most that a host has received is only a lower bound: it may never have been sent more. Placement can afford to
+// act on that. Redirection throws bytes away, and needs more evidence (redirection.h).
 #pragma once
 
 #include <map>
@@ -19,13 +18,17 @@ class Intakes {
     Rate capacity;
     Rate cap;
   };
-  // A host counts as slow if another is this many times as fast. A tenant's flow alone can halve what a link gives.
-  static constexpr double kSlowerBy = 3;
+  // What a host has been seen to receive.
+  struct Ingress {
+    // Unknown if it has received nothing.
+    Rate peak;
+    // For how long, up to its last report, its rate has stayed near that; and what it received meanwhile.
+    Duration plateau{};
+    Bytes received;
+  };
 
   // `rate` is what the host received since its last report. Returns whether it may have changed any width.
-  bool on_report(const std::string& host, const std::string& rack, size_t hosts_in_rack, Rate rate);
-  // `source` kept its path to the host busy, and got far less through it than through another path, which had `other`.
-  void on_slow_path(const std::string& host, const std::string& source, Rate other);
+  bool on_report(Time now, const std::string& host, const std::string& rack, size_t hosts_in_rack, Rate rate);
   // It has no host left.
   void forget_rack(const std::string& rack) { racks_.erase(rack); }
   // Returns whether the unit of widths has changed.
@@ -37,12 +40,11 @@ class Intakes {
   double host_width(const std::string& host, const Declared& link) const;
   // `links` is the sum of its hosts' widths.
   double rack_width(const std::string& rack, size_t hosts_in_rack, double links, const Declared& uplink) const;
-  // The width is far below the best host's; and that is known to be the host's limit.
-  bool looks_slow(double width) const { return kSlowerBy * width < best_width(); }
-  bool is_slow(const std::string& host, const Declared& link) const;
+  // The width is far below the best host's.
+  bool looks_slow(double width) const { return 3 * width < best_width(); }
+  Ingress ingress(const std::string& host) const;
   // The most that all hosts together have received.
   Rate fleet() const { return {fleet_.peak.rate}; }
-  bool fleet_is_mostly_idle() const { return fleet_.latest < fleet_.peak.rate / 2; }
 
  private:
   struct Peak {
@@ -51,21 +53,13 @@ class Intakes {
     void raise(double sample, double fading);
     double share_of(const Peak& best) const;
   };
-  struct SlowPath {
-    Rate other;
-    // In reports of the destination.
-    uint32_t age = 0;
-  };
   struct Gauge {
     double latest = 0;
     Peak peak;
-    // How many reports in a row have shown a full link. The verdict holds until it clearly passes its peak.
-    uint32_t reports_at_limit = 0;
-    bool has_shown_its_limit = false;
-    // By source.
-    std::map<std::string, SlowPath> slow_paths;
-
-    void weigh_evidence(double previous, uint32_t reports_needed);
+    // Of a host. See Ingress.
+    Time heard_at;
+    Duration plateau{};
+    Bytes received;
   };
 
   double width_of(Rate rate) const { return rate.bytes_per_s / unit().bytes_per_s; }
@@ -78,8 +72,6 @@ class Intakes {
   Gauge fleet_;
   Peak best_host_;
   Peak best_rack_;
-  // Not divided.
-  Peak busiest_rack_;
   Rate fastest_declared_;
 };
 

@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "hypervisor/backends.h"
+#include "migration/ownership/record.h"
+#include "qemu/settings/settings.h"
 
 namespace baton::control {
 
@@ -16,18 +18,21 @@ std::string pool_label(const v1::HostSpec& host) {
 Offer Offer::of(const v1::HostSpec& host) {
   return {.models = {host.device_models().begin(), host.device_models().end()},
           .backends = hypervisor::backends_of(host),
+          .features = {host.features().begin(), host.features().end()},
           .legacy = host.protocol() == v1::PROTOCOL_LEGACY,
           .pool = pool_label(host)};
 }
 
 bool Requirements::met_by(const Offer& offer) const {
   if ((pool && *pool != offer.pool) || (reusable && offer.legacy)) return false;
-  return offer.backends.contains(backend) && std::ranges::includes(offer.models, models);
+  return offer.backends.contains(backend) && std::ranges::includes(offer.models, models) &&
+         std::ranges::includes(offer.features, features);
 }
 
 Need Need::to_boot(const v1::VmSpec& spec) {
   Need need{{.backend = hypervisor::backend_of(spec)}, Resources::of(spec)};
   for (const auto& [model, count] : need.resources.of_model) need.requirements.models.insert(model);
+  for (const std::string& feature : qemu::features_needed_by(spec)) need.requirements.features.insert(feature);
   return need;
 }
 
@@ -41,6 +46,10 @@ Need Need::to_migrate(const Vm& vm) {
   Need need = to_recover(vm);
   need.requirements.reusable = vm.owner->spec().protocol() == v1::PROTOCOL_LEGACY &&
                                std::ranges::any_of(vm.record.spec().devices(), &v1::DeviceGroup::can_regrow);
+  if (!hypervisor::is_real_guest(vm.record.spec()) || migration::is_powered_off(vm.record)) return need;
+  for (const std::string& feature : vm.owner->spec().features()) {
+    if (feature == qemu::kKvm || feature == qemu::kEmulation) need.requirements.features.insert(feature);
+  }
   return need;
 }
 
@@ -49,8 +58,11 @@ bool Room::counts_only_slots() const {
   return spec.memory_bytes() == 0 && spec.device_slots() == 0 && spec.device_counts().empty();
 }
 
-Wish Wish::to_recover(const Vm& vm) {
-  Wish wish{.need = Need::to_recover(vm), .vm = vm.name, .excluded = hosts_named(vm.record)};
+Wish Wish::to_recover(const Vm& vm, const Fleet& fleet) {
+  Wish wish{.need = Need::to_recover(vm),
+            .vm = vm.name,
+            .excluded = hosts_named(vm.record),
+            .rivals = {vm.name, vm.record.policy(), fleet}};
   // Its record does not say since when.
   if (!vm.record.start_failures().empty()) wish.failing_since_ms = 0;
   return wish;
@@ -61,7 +73,8 @@ Wish Wish::to_migrate(const Vm& vm, const Fleet& fleet) {
             .vm = vm.name,
             .size = vm.size,
             .source = vm.owner,
-            .excluded = hosts_named(vm.record)};
+            .excluded = hosts_named(vm.record),
+            .rivals = {vm.name, vm.record.policy(), fleet}};
   for (const std::string& name : fleet.migrations_of_vm(vm.name) | std::views::reverse) {
     const Migration& migration = *fleet.migration(name);
     if (migration.stored().state() == v1::Migration::COMPLETED) break;

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "control/placement/groups.h"
 #include "control/state/fleet.h"
 
 namespace baton::control {
@@ -15,11 +16,12 @@ std::string pool_label(const v1::HostSpec& host);
 struct Offer {
   Names models;
   Names backends;
+  Names features;
   bool legacy = false;
   // The value of its label "pool".
   std::string pool;
-  // As in Host. No VM requires either value, but it keeps the hosts that a rollout has done apart in every index.
-  bool awaits_maintenance = false;
+  // As in Host. No VM requires any value, but it keeps the hosts that a rollout has done apart in every index.
+  Maintenance maintenance = Maintenance::kNone;
 
   static Offer of(const v1::HostSpec& host);
   auto operator<=>(const Offer&) const = default;
@@ -29,6 +31,7 @@ struct Offer {
 struct Requirements {
   Names models;
   std::string backend;
+  Names features;
   // Two legacy hosts cannot move a device that can regrow.
   bool reusable = false;
   // A VM stays in its pool. A new one may go anywhere.
@@ -83,11 +86,14 @@ struct Wish {
   std::optional<uint64_t> failing_since_ms;
   // Its source opens all its attempts together, and most will wait.
   bool at_once = false;
+  Rivals rivals;
 
-  static Wish to_recover(const Vm& vm);
+  static Wish to_recover(const Vm& vm, const Fleet& fleet);
   static Wish to_migrate(const Vm& vm, const Fleet& fleet);
   // Whatever room the host has. Every search for a host asks this.
-  bool excludes(const Host& host) const { return std::ranges::count(excluded, host.name) > 0; }
+  bool excludes(const Host& host) const { return std::ranges::count(excluded, host.name) > 0 || rivals.near(host); }
+  // Waiting would not change that.
+  bool always_excludes(const Host& host) const { return &host == source || rivals.stay_near(host); }
 };
 
 }  // namespace baton::control

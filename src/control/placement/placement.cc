@@ -83,7 +83,7 @@ const Host* Placement::acquaintance_as_good_as(const Candidate& best, const Sear
 
   for (const Host* host : std::span(source->acquaintances).first(kLinksEnough - kDestinationsRemembered)) {
     const Seat& seat = seats_.at(host->name);
-    if (seat.kind != rival.kind || seat.free_slots == 0 || seat.incoming.none() || seat.slow) continue;
+    if (seat.kind != rival.kind || seat.free_slots == 0 || seat.incoming.none()) continue;
     if (!assess(seat, wish).is_as_harmless_as(best)) continue;
     const Rack& rack = racks_.at(seat.rack);
     if (seat.rank.load > rival.rank.load + leeway / seat.width) continue;
@@ -114,7 +114,7 @@ Placement::Candidate Placement::best_of_kind(const Kind& kind, const Search& wis
     });
   }
   best.cost.kept_for_others = best.host && kept_for_others(kind, wish.need);
-  best.cost.awaits_maintenance = kind.offer->awaits_maintenance;
+  best.cost.maintenance = kind.offer->maintenance;
   best.cost.legacy = wish.source && kind.offer->legacy;
   best.cost.wastes_a_rare_host = !wish.source && has_a_rare_model(kind, wish.need.requirements.models);
   return best;
@@ -141,7 +141,8 @@ const Placement::Hold* Placement::kept_for(const Wish& wish) const {
 std::optional<Clearing> Placement::clearing_for(const Wish& wish) const {
   const Hold* kept = kept_for(wish);
   if (kept && consider(*kept->host, wish.need).reason == v1::REASON_NONE) return std::nullopt;
-  if (expected_.find(wish.need, [&](const Host& host) { return &host == wish.source; })) return std::nullopt;
+  if (expected_.find(wish.need, [&](const Host& host) { return wish.always_excludes(host); })) return std::nullopt;
+  if (awaits_a_rival(wish)) return std::nullopt;
   Draft draft(open_);
   return clearings_.run(wish, draft, fleet_);
 }
@@ -203,8 +204,15 @@ const std::vector<const Host*>& Placement::recent_destinations(const Wish& wish)
   return seat ? seat->sent_to : kNone;
 }
 
+// There is room beside a VM of its group that is leaving.
+bool Placement::awaits_a_rival(const Wish& wish) const {
+  const auto is_no_use = [&](const Host& host) { return !wish.rivals.near(host) || wish.always_excludes(host); };
+  return !wish.rivals.empty() && open_.find(wish.need, is_no_use);
+}
+
 v1::Reason Placement::why_nowhere(const Wish& wish) const {
-  if (awaited_.find(wish.need, [&](const Host& host) { return &host == wish.source; })) return v1::REASON_NONE;
+  if (awaited_.find(wish.need, [&](const Host& host) { return wish.always_excludes(host); })) return v1::REASON_NONE;
+  if (awaits_a_rival(wish)) return v1::REASON_NONE;
   const Seat* own = wish.source ? find(seats_, wish.source->name) : nullptr;
   size_t eligible = 0;
   for (const auto& [offer, kind] : kinds_) {
@@ -229,6 +237,9 @@ v1::Failure Placement::explain(const Wish& wish) const {
     failure.set_advice("bring that host back, or add one");
     return failure;
   }
+  const auto has_no_rival = [&](const Host& host) { return &host == wish.source || !wish.rivals.near(host); };
+  if (const Room* room = wish.rivals.empty() ? nullptr : open_.find(wish.need, has_no_rival))
+    return only_room_is_beside(wish.rivals, *room->host);
   if (why_nowhere(wish) == v1::REASON_INCOMPATIBLE) failure.set_reason(v1::REASON_INCOMPATIBLE);
   failure = fits_nowhere(failure.reason(), wish.need, [&](const Need& need) { return open_.find(need, excluded); });
   return with_hint_at(cordoned_.find(wish.need, excluded), failure);
@@ -269,6 +280,13 @@ Duration Placement::time_to_receive(const Host& host, Bytes more) const {
   return time_for(seat.incoming + more, seat.width);
 }
 
+bool Placement::is_running_dry(const Host& host, Duration lead) const {
+  // A second VM fills the link while the first waits for its devices, or for its source.
+  constexpr int kFewestArriving = 2;
+  if ((host.unsettled + seats_.at(host.name).held).slots < kFewestArriving) return true;
+  return intakes_.unit().known() && time_to_receive(host, {}) < lead;
+}
+
 Duration Placement::time_to_send(const Host& source) const {
   const Seat* seat = find(seats_, source.name);
   return seat ? time_to_send(source, seat->unsent) : Duration::zero();
@@ -286,7 +304,7 @@ const Host* Placement::absent_host_for(const Wish& wish) const {
   if (fleet_.unreachable_hosts().empty() || choose(wish).host) return nullptr;
   for (const std::string& name : fleet_.unreachable_hosts()) {
     const Host* host = fleet_.host(name);
-    if (host != wish.source && consider(*host, wish.need).reason == v1::REASON_NONE) return host;
+    if (!wish.always_excludes(*host) && consider(*host, wish.need).reason == v1::REASON_NONE) return host;
   }
   return nullptr;
 }

@@ -63,9 +63,11 @@ class Placement : public Fleet::Listener {
   // Whatever their sizes.
   bool has_room_for_two_vms(const Host& host) const;
   const HostFailures& failures() const { return failures_; }
-  // It is known to receive far more slowly than the best host.
-  bool is_slow(const Host& host) const { return seats_.at(host.name).slow; }
+  Intakes::Ingress ingress(const Host& host) const { return intakes_.ingress(host.name); }
+  Bytes incoming(const Host& host) const { return seats_.at(host.name).incoming; }
   double width(const Host& host) const { return seats_.at(host.name).width; }
+  // It has hardly any VMs on their way to it, or will have them all within `lead`.
+  bool is_running_dry(const Host& host, Duration lead) const;
 
   // Each of these times is zero until some link has been declared or measured.
   // For what is on its way to the host, and `more`.
@@ -125,7 +127,7 @@ class Placement : public Fleet::Listener {
     HostFailures::Doubts doubts;
     bool kept_for_others = false;
     double loss_to_waiting = 0;
-    bool awaits_maintenance = false;
+    Maintenance maintenance = Maintenance::kNone;
     bool legacy = false;
     // These three only for a VM that has no bytes to send. It takes the host whose free devices it fits best.
     bool wastes_a_rare_host = false;
@@ -172,13 +174,13 @@ class Placement : public Fleet::Listener {
     bool long_absent = false;
     Bytes incoming;
     double width = 1;
-    bool slow = false;
     HostRank rank;
     // Of its VMs that are to make room for another, and have no attempt yet.
     Resources queued_aside;
     Resources held;
     Bytes held_bytes;
     uint64_t chosen = 0;
+    size_t reports_passed_over = 0;
     // As a source: see set_unsent.
     Bytes unsent;
     // Where its latest VMs were sent, newest last.
@@ -225,7 +227,7 @@ class Placement : public Fleet::Listener {
   void on_caught_up() override;
   void on_bandwidth() override { widths_are_stale_ = true; }
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
-  void note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat);
+  void on_report_about(const Host& host);
   void remember_destination(const Host& source, const Host& host);
   void recount(const Host& host);
   Bytes bytes_on_their_way(const Host& host) const;
@@ -245,6 +247,7 @@ class Placement : public Fleet::Listener {
   const Hold* kept_for(const Wish& wish) const;
   bool has_a_rare_model(const Kind& kind, const Names& besides) const;
   bool kept_for_others(const Kind& kind, const Need& need) const;
+  bool awaits_a_rival(const Wish& wish) const;
   v1::Reason why_nowhere(const Wish& wish) const;
   const std::vector<const Host*>& recent_destinations(const Wish& wish) const;
 

@@ -7,8 +7,6 @@
 namespace baton::control {
 namespace {
 
-// Paths that share a bottleneck get about equal rates. One that gets less than this share of another's has its own.
-constexpr double kSlowPathShare = 0.5;
 // With each report of any source, so that one false measurement is forgotten.
 constexpr double kSourceFading = 0.0001;
 
@@ -56,11 +54,13 @@ void Placement::give_up_on_absent_hosts(const ClusterClock& clock) {
 }
 
 void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
+  std::vector<const Host*> counted;
   for (const auto& report : heartbeat.vms()) {
     const Vm* vm = report.has_progress() ? fleet_.vm(report.vm()) : nullptr;
-    if (const Host* destination = vm ? fleet_.host(vm->record.attempt().destination()) : nullptr) recount(*destination);
+    const Host* destination = vm ? fleet_.host(vm->record.attempt().destination()) : nullptr;
+    if (destination && std::ranges::count(counted, destination) == 0)
+      on_report_about(*counted.emplace_back(destination));
   }
-  note_slow_paths(host, heartbeat);
   if (heartbeat.has_traffic()) {
     const Rate sent = Rate::of(Bytes{heartbeat.traffic().bytes_per_s()}, 1s);
     fastest_source_ = std::max(sent, Rate{fastest_source_.bytes_per_s * (1 - kSourceFading)});
@@ -68,24 +68,16 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
   if (!heartbeat.has_received_bytes_per_s()) return;
   const std::string& rack = host.spec().rack();
   const Rate rate = Rate::of(Bytes{heartbeat.received_bytes_per_s()}, 1s);
-  if (intakes_.on_report(host.name, rack, racks_[rack].hosts, rate)) recount(host);
+  if (intakes_.on_report(reports_.of_host(host.name).heard_at, host.name, rack, racks_[rack].hosts, rate))
+    on_report_about(host);
 }
 
-void Placement::note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat) {
-  std::map<std::string, Rate> paths;
-  // Once little else is being sent, a source whose paths are all slow is compared with the fastest source.
-  Rate fastest = intakes_.fleet_is_mostly_idle() ? fastest_source_ : Rate{};
-  for (const auto& report : heartbeat.vms()) {
-    const Vm* vm = report.path_bytes_per_s() > 0 ? fleet_.vm(report.vm()) : nullptr;
-    if (!vm || vm->owner != &source || report.progress().attempt() != vm->record.attempt().number()) continue;
-    const Rate rate = Rate::of(Bytes{report.path_bytes_per_s()}, 1s);
-    paths[vm->record.attempt().destination()] = rate;
-    fastest = std::max(fastest, rate);
-  }
-  for (const auto& [destination, rate] : paths) {
-    if (rate.bytes_per_s < kSlowPathShare * fastest.bytes_per_s)
-      intakes_.on_slow_path(destination, source.name, fastest);
-  }
+// Reports only move a host a little within the indexes, so among thousands of migrations most are passed over.
+void Placement::on_report_about(const Host& host) {
+  size_t& reports = seats_[host.name].reports_passed_over;
+  if (++reports < reports_for_each_heeded(fleet_)) return;
+  reports = 0;
+  recount(host);
 }
 
 // The drains last as long as their busiest source sends, or as all destinations together take to receive.
@@ -191,7 +183,7 @@ void Placement::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*
 
 Placement::Kind& Placement::kind_of(const Host& host) {
   Offer offer = Offer::of(host.spec());
-  offer.awaits_maintenance = host.awaits_maintenance;
+  offer.maintenance = host.maintenance;
   const auto [kind, added] = kinds_.try_emplace(std::move(offer));
   if (added) kind->second.offer = &kind->first;
   return kind->second;
@@ -204,7 +196,7 @@ void Placement::recount(const Host& host) {
   const std::string earlier_rack = seat.rack;
   const Resources used = fleet_.used_on(host) + seat.held;
   const bool in_service = host.registered() && !host.record.fenced() && !host.record.removed();
-  const bool changes_kind = seat.kind && seat.kind->offer->awaits_maintenance != host.awaits_maintenance;
+  const bool changes_kind = seat.kind && seat.kind->offer->maintenance != host.maintenance;
   if (std::exchange(seat.revision, host.revision) != host.revision || changes_kind) {
     seat.kind = in_service ? &kind_of(host) : nullptr;
     seat.limits = Resources::of(host.spec());
@@ -219,7 +211,6 @@ void Placement::recount(const Host& host) {
   const Intakes::Declared link{payload_of(fleet_.link_capacity(host)), payload_of(fleet_.host_cap(host))};
   widths_are_stale_ |= intakes_.on_declared_link(link.capacity);
   seat.width = intakes_.host_width(host.name, link);
-  seat.slow = intakes_.is_slow(host.name, link);
   seat.rank = {seat.incoming.real() / seat.width, used.slots, seat.chosen, host.name, &seat};
   count(seat, true);
   seat.room = {&host, seat.kind ? seat.kind->offer : nullptr, std::move(free), seat.rank.load, size_class(seat.limits)};

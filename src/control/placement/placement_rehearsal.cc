@@ -85,7 +85,7 @@ const Room* find_dealt_room(const Wish& wish, Group& group, Rests& rests, Draft&
 
 // Returns the VMs that found no host. Those with the fewest kinds of host to choose from go first, and of those the
 // largest. Those that were dealt no slot go last.
-std::vector<const Vm*> deal_out(std::vector<Group> groups, Rests& rests, Draft& draft, const Fleet& fleet) {
+std::vector<Wish> deal_out(std::vector<Group> groups, Rests& rests, Draft& draft, const Fleet& fleet) {
   struct Turn {
     bool has_no_slot;
     Group* group;
@@ -101,13 +101,17 @@ std::vector<const Vm*> deal_out(std::vector<Group> groups, Rests& rests, Draft& 
     const auto ease = [](const Turn& turn) { return std::pair{turn.has_no_slot, turn.group->free_slots.size()}; };
     return ease(left) != ease(right) ? ease(left) < ease(right) : left.vm->resources > right.vm->resources;
   });
-  std::vector<const Vm*> unplaced;
+  std::vector<Wish> unplaced;
   ClearingSearch clearings;
+  std::map<std::string, std::map<const Vm*, const Host*, ByName>> placed_by_group;
   for (const Turn& turn : turns) {
-    const Wish wish{.need = Need::to_migrate(*turn.vm), .vm = turn.vm->name};
+    const v1::VmPolicy& policy = turn.vm->record.policy();
+    Wish wish{.need = Need::to_migrate(*turn.vm), .vm = turn.vm->name, .rivals = {turn.vm->name, policy, fleet}};
+    for (const auto& [rival, host] : placed_by_group[policy.group()]) wish.rivals.add(*rival, *host, /*stays=*/true);
     const Room* room = find_dealt_room(wish, *turn.group, rests, draft);
     const Host* host = room ? room->host : clearings.run(wish, draft, fleet).value_or(Clearing{}).host;
-    host ? draft.take(*host, turn.vm->resources) : unplaced.push_back(turn.vm);
+    if (host && !policy.group().empty()) placed_by_group[policy.group()][turn.vm] = host;
+    host ? draft.take(*host, turn.vm->resources) : unplaced.push_back(std::move(wish));
   }
   return unplaced;
 }
@@ -164,8 +168,13 @@ Placement::Unplaced Placement::rehearse(const Names& hosts, const Names& landing
 
   const auto is_left = [](const auto& rest) { return rest.second.hosts > 0; };
   Unplaced unplaced;
-  for (const Vm* vm : deal_out(std::move(groups), rests, draft, fleet_)) {
-    const Need need = Need::to_migrate(*vm);
+  for (const Wish& wish : deal_out(std::move(groups), rests, draft, fleet_)) {
+    const Vm* vm = fleet_.vm(wish.vm);
+    const Need& need = wish.need;
+    if (const Room* room = draft.find({.need = need}); room && wish.rivals.near(*room->host)) {
+      unplaced.emplace_back(vm, only_room_is_beside(wish.rivals, *room->host));
+      continue;
+    }
     const auto would_do = [&](const auto& rest) { return is_left(rest) && need.requirements.met_by(*rest.first); };
     const bool incompatible = std::ranges::any_of(rests, is_left) && std::ranges::none_of(rests, would_do);
     const v1::Failure failure = fits_nowhere(incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_NO_CAPACITY, need,

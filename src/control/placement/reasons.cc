@@ -17,6 +17,7 @@ std::string in_words(const Requirements& wanted) {
   std::vector<std::string> parts;
   if (!wanted.models.empty()) parts.push_back(fmt::format("device models [{}]", fmt::join(wanted.models, ", ")));
   if (parts.empty() || wanted.backend != hypervisor::kSimulatedBackend) parts.push_back("backend " + wanted.backend);
+  if (!wanted.features.empty()) parts.push_back(fmt::format("features [{}]", fmt::join(wanted.features, ", ")));
   return fmt::format("{}{}", fmt::join(parts, " and "), wanted.reusable ? " with the reusable protocol" : "");
 }
 
@@ -74,6 +75,16 @@ v1::Failure fits_nowhere(v1::Reason reason, const Need& need, FindRoom find_room
 v1::Failure with_hint_at(const Room* cordoned, v1::Failure failure) {
   if (cordoned) *failure.mutable_detail() += fmt::format(" (host {} would do, but is cordoned)", cordoned->host->name);
   return failure;
+}
+
+v1::Failure only_room_is_beside(const Rivals& rivals, const Host& host) {
+  return failure(v1::REASON_NO_CAPACITY, "the only room is beside its own group: " + rivals.describe(host),
+                 "add or uncordon a host, or change the group with `baton vm set`");
+}
+
+v1::Failure is_beside(const Rivals& rivals, const Host& host) {
+  return failure(v1::REASON_NO_CAPACITY, "a group's VMs must stay apart, and " + rivals.describe(host),
+                 "choose another host, or move that VM first");
 }
 
 v1::Failure does_not_fit(const Room& room, const Need& need) {

@@ -15,6 +15,9 @@ using FindRoom = absl::FunctionRef<const Room*(const Need&)>;
 v1::Failure fits_nowhere(v1::Reason reason, const Need& need, FindRoom find_room);
 // `cordoned` is null if no cordoned host has room either.
 v1::Failure with_hint_at(const Room* cordoned, v1::Failure failure);
+// For a host that has room, where a VM of the same group is in the way.
+v1::Failure only_room_is_beside(const Rivals& rivals, const Host& host);
+v1::Failure is_beside(const Rivals& rivals, const Host& host);
 // For a host that would take VMs, but not this one.
 v1::Failure does_not_fit(const Room& room, const Need& need);
 

@@ -62,7 +62,10 @@ class Api {
   void create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v1::CreateVmsResponse> reply);
   void get_vm(v1::GetRequest request, Reply<v1::Vm> reply);
   void list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply);
+  void set_vm_policy(const Caller& caller, v1::SetVmPolicyRequest request, Reply<v1::Vm> reply);
   void delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply);
+  void stop_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply);
+  void start_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply);
   void adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);
   void end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);
   void recover_vms(const Caller& caller, v1::RecoverVmsRequest request, Reply<v1::ListVmsResponse> reply);

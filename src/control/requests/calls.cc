@@ -80,15 +80,12 @@ absl::Status yield_to_later_calls(Calls::Write& write, const Calls::Subjects& su
   const store::Condition unchanged = fleet.no_new_decisions(key_of(subjects));
   write.transaction.conditions.push_back(unchanged);
   if (unchanged.revision <= *seen) return absl::OkStatus();
-  const std::set<uint64_t> hashes = hashes_of(subjects);
-  const Fleet::Timeline& by_age = fleet.receipts_by_age();
-  // They are in the order in which they were planned, so any beyond one that the sender saw was under way by then.
-  for (auto next = by_age.rbegin(); next != by_age.rend(); ++next) {
-    const Receipt& receipt = fleet.receipts().at(next->second);
-    if (receipt.revision <= *seen) return absl::OkStatus();
-    if (std::ranges::none_of(receipt.record.decided(), [&](uint64_t hash) { return hashes.contains(hash); })) continue;
+  for (const uint64_t hash : hashes_of(subjects)) {
+    const Receipt* last = fleet.last_decision_on(hash);
+    if (!last || last->revision <= *seen) continue;
+    const v1::AuditEntry& call = last->record.entry();
     return refused("since you looked, {} has called {} ({}); look again, and ask anew if you still want to",
-                   receipt.record.entry().caller(), receipt.record.entry().call(), receipt.record.entry().subject());
+                   call.caller(), call.call(), call.subject());
   }
   return absl::OkStatus();
 }

@@ -22,7 +22,7 @@ struct PageBytes {
   bool full() const { return used >= enough; }
 };
 
-// `sorted` is a set of names, or a map by name. `add` is given each name and returns whether it matched.
+// `sorted` is a set of names, a set ByName, or a map by name. `add` is given each name and returns whether it matched.
 // Returns the next page's token. A page may be short, since only so many are looked at. For items that can be
 // large, `add` counts their size in `bytes`.
 std::string fill_page(const auto& sorted, const v1::Page& page, auto add, const PageBytes& bytes = {}) {
@@ -30,6 +30,8 @@ std::string fill_page(const auto& sorted, const v1::Page& page, auto add, const 
   const auto name_of = [](const auto& entry) -> const std::string& {
     if constexpr (requires { entry.first; }) {
       return entry.first;
+    } else if constexpr (requires { entry->name; }) {
+      return entry->name;
     } else {
       return entry;
     }

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "control/requests/checks.h"
+#include "qemu/settings/settings.h"
 
 namespace baton::control {
 namespace {
@@ -17,7 +18,7 @@ constexpr uint32_t kMostDevices = 256;
 constexpr size_t kLargestHostSpec = 16 << 10;
 constexpr size_t kLargestVmSpec = 64 << 10;
 constexpr uint64_t kLongestPauseMs = 600'000;
-constexpr uint64_t kLongestDeadlineMs = 7 * 24 * 3'600'000;
+constexpr uint64_t kLongestDeadlineMs = to_ms(kLongestDeadline);
 constexpr uint32_t kMostThrottlePercent = 99;
 
 void check(Checks& checks, const v1::DeviceGroup& group) {
@@ -77,6 +78,8 @@ absl::Status validate(const v1::VmSpec& spec, const Options& options) {
   checks.within("the number of devices", devices, 0, kMostDevices);
   if (!spec.backend().empty()) checks.name("backend", spec.backend());
   checks.also(options.check_backend_settings(spec));
+  const std::string problem = qemu::problem_with(spec);
+  checks.that(problem.empty(), problem);
   return checks.status();
 }
 
@@ -84,7 +87,8 @@ absl::Status validate(const v1::Settings& settings) {
   const v1::Settings full = with_defaults(settings);
   Checks checks;
   checks.within("pause_budget_ms", full.pause_budget_ms(), 1, kLongestPauseMs);
-  checks.within("deadline_ms", static_cast<double>(full.deadline_ms()), 1, kLongestDeadlineMs);
+  if (full.has_deadline_ms())
+    checks.within("deadline_ms", static_cast<double>(full.deadline_ms()), 1, kLongestDeadlineMs);
   checks.within("max_throttle_percent", full.max_throttle_percent(), 0, kMostThrottlePercent);
   if (full.has_max_guest_loss_ms()) {
     checks.within("max_guest_loss_ms", static_cast<double>(full.max_guest_loss_ms()), 1, kLongestDeadlineMs);
@@ -104,7 +108,6 @@ absl::Status validate(const v1::HostSelector& selector) {
 v1::Settings with_defaults(const v1::Settings& settings) {
   v1::Settings full;
   full.set_pause_budget_ms(300);
-  full.set_deadline_ms(120'000);
   full.set_max_throttle_percent(kMostThrottlePercent);
   full.MergeFrom(settings);
   full.DiscardUnknownFields();

@@ -8,6 +8,8 @@
 
 namespace baton::control {
 
+inline constexpr Duration kLongestDeadline = std::chrono::days{7};
+
 // `what` is "VM", "host" and so on.
 absl::Status validate_name(std::string_view what, const std::string& name);
 // A capacity or a cap, for which 0 means none.
@@ -19,6 +21,7 @@ absl::Status validate(const v1::Settings& settings);
 absl::Status validate(const v1::HostSelector& selector);
 
 // `settings`, with a default in each field that it lacks.
+// All but the deadline, whose default is each VM's own: see migrations/default_deadline.h.
 v1::Settings with_defaults(const v1::Settings& settings);
 
 }  // namespace baton::control

@@ -2,6 +2,7 @@
 #include "control/rollout/reconciler.h"
 
 #include "control/drain/start.h"
+#include "control/migrations/schedule.h"
 #include "control/rollout/rehearsal.h"
 #include "control/rollout/steps.h"
 #include "control/state/keys.h"
@@ -12,17 +13,18 @@ namespace {
 
 using v1::RolloutHost;
 
-// Each write of cordons makes the placements that are under way fail. So a pass begins all its hosts in one write, and
-// passes are this far apart.
-constexpr Duration kPassEvery = 250ms;
-// At three records a host, that is within the 128 operations that a stock etcd allows.
-constexpr size_t kMostBegunAtOnce = 32;
+// A host waits for a pass at each of its steps. A pass visits the whole window, so a wider one has fewer.
+constexpr Duration kShortestRest = 10ms;
+constexpr Duration kRestForEachHost = 250us;
+constexpr Duration kLongestRest = 250ms;
+// At four keys a host, that is within the 128 operations that a stock etcd allows.
+constexpr size_t kMostBegunAtOnce = 24;
 constexpr size_t kMostErasedAtOnce = 100;
 constexpr size_t kMostLookedAt = 256;
 // A host that turns out to have no room costs the most, since a search for moves that would make some comes first.
 constexpr size_t kMostTriedInVain = 32;
-// Half of the drains that may be unfinished. The rest are for operators.
-constexpr size_t kMostEmptying = 500;
+// At a few migrations each, that is about the fleet's default limit.
+constexpr size_t kMostEmptying = 1000;
 
 size_t left_of(size_t limit, size_t used) {
   return limit - std::min(limit, used);
@@ -48,14 +50,24 @@ RolloutReconciler::RolloutReconciler(Context& context, Helpers helpers)
 }
 
 void RolloutReconciler::on_rollout() {
-  alarm_.ring_within(kPassEvery);
+  alarm_.ring_by(next_pass_);
 }
 
 void RolloutReconciler::pass() {
   const Fleet& fleet = context_.fleet;
   if (fleet.rollouts().empty()) return last_host_by_rack_.clear();
-  alarm_.ring_within(kPassEvery);
-  if (!helpers_.membership.planning() || !fleet.ready() || in_flight_ > 0) return;
+  alarm_.ring_within(kLongestRest);
+  next_pass_ = context_.now() + kLongestRest;
+  if (!helpers_.membership.planning() || !fleet.ready()) return;
+  int64_t out = 0;
+  for (const auto& [name, rollout] : fleet.rollouts()) {
+    out += static_cast<int64_t>(rollout.hosts_out());
+  }
+  next_pass_ = context_.now() + std::clamp(kRestForEachHost * out, kShortestRest, kLongestRest);
+  // Nothing but a pass notices that a host has become safe to reboot.
+  const auto is_emptying = [](const auto& entry) { return !entry.second.hosts_in[RolloutHost::EMPTYING].empty(); };
+  if (in_flight_ > 0 || std::ranges::any_of(fleet.rollouts(), is_emptying)) alarm_.ring_by(next_pass_);
+  if (in_flight_ > 0) return;
   for (const auto& [name, rollout] : fleet.rollouts()) {
     if (rollout.revision == 0) continue;
     for (const auto state : {RolloutHost::EMPTYING, RolloutHost::READY}) {
@@ -105,9 +117,12 @@ void RolloutReconciler::begin_hosts(const Rollout& rollout) {
   const size_t most =
       std::min({left_of(rollout.stored().limits().max_hosts(), out),
                 left_of(kMostEmptying, rollout.hosts_in[RolloutHost::EMPTYING].size()), kMostBegunAtOnce});
+  if (most == 0 || context_.now() < next_search_) return;
   std::vector<const Host*> hosts = next_candidates(rollout, most);
   while (!hosts.empty() && !has_room_for(rollout, hosts)) hosts.resize(hosts.size() / 2);
-  if (!hosts.empty()) start_drains(rollout, hosts);
+  if (!hosts.empty()) return start_drains(rollout, hosts);
+  // A search in vain costs the most.
+  next_search_ = context_.now() + kLongestRest;
 }
 
 std::vector<const Host*> RolloutReconciler::next_candidates(const Rollout& rollout, size_t most) {
@@ -143,6 +158,7 @@ bool RolloutReconciler::can_be_tried(const Rollout& rollout, const Host& host) {
     block_if_no_room_will_come(rollout, host);
     return false;
   }
+  if (vm_not_yet_due(host, rollout, context_)) return false;
   return helpers_.spare_room.percent_without({host.name}) >= rollout.stored().limits().reserve_percent();
 }
 
@@ -171,18 +187,20 @@ bool RolloutReconciler::has_room_for(const Rollout& rollout, const std::vector<c
 }
 
 void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<const Host*>& hosts) {
-  // Every write that begins a host makes a cordon. So this one fails unless the mirror had all of those when the
+  // Every write that begins a host puts this key. So this one fails unless the mirror had all of those when the
   // limits were checked, whichever planner sent them and however late they arrived.
-  store::Transaction transaction{.conditions = {context_.fleet.no_new_cordons()}};
+  const std::string window = keys::kTopic + "rollout-window";
+  store::Transaction transaction{.conditions = {context_.fleet.no_new_decisions(window)}, .puts = {{window, "begun"}}};
   for (const Host* host : hosts) {
     v1::StartDrainRequest request;
     request.mutable_selector()->add_hosts(host->name);
     *request.mutable_settings() = rollout.stored().settings();
+    if (rollout.stored().has_overrides()) *request.mutable_overrides() = rollout.stored().overrides();
     request.set_reason("rollout " + rollout.name);
-    absl::StatusOr<NewDrain> drain = plan_drain(request, Caller{"rollout:" + rollout.name}, context_);
+    absl::StatusOr<NewDrain> drain =
+        plan_drain(request, Caller{"rollout:" + rollout.name}, context_, rollout.record.started_at());
     // There are too many drains for now.
     if (!drain.ok()) return;
-    std::erase_if(transaction.puts, [](const store::Entry& put) { return put.key == keys::kNewestCordon; });
     std::ranges::move(drain->transaction.conditions, std::back_inserter(transaction.conditions));
     std::ranges::move(drain->transaction.puts, std::back_inserter(transaction.puts));
     cluster::RolloutStepRecord step;

@@ -44,6 +44,9 @@ class RolloutReconciler : public Fleet::Listener {
   Context& context_;
   Helpers helpers_;
   size_t in_flight_ = 0;
+  // No sooner than these.
+  Time next_pass_;
+  Time next_search_;
   // Racks take turns, and so do the hosts of each, so that one which has to wait holds up no other.
   std::string last_rack_;
   std::map<std::string, std::string> last_host_by_rack_;

@@ -47,7 +47,11 @@ cluster::RolloutRecord last_record(const Rollout& rollout, v1::Rollout::State st
 
 std::vector<const Host*> hosts_not_back(const Rollout& rollout, const Fleet& fleet) {
   std::vector<const Host*> hosts;
+  for (const std::string& name : rollout.awaiting_agents) {
+    if (fleet.hosts().at(name).in_service()) hosts.push_back(&fleet.hosts().at(name));
+  }
   for (const std::string& name : fleet.unreachable_hosts()) {
+    if (rollout.awaiting_agents.contains(name)) continue;
     if (rollout.hosts_in[v1::RolloutHost::DONE].contains(name)) hosts.push_back(&fleet.hosts().at(name));
   }
   return hosts;

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "control/migrations/schedule.h"
 #include "control/rollout/steps.h"
 #include "control/status/reboot_safety.h"
 
@@ -12,6 +13,10 @@ namespace {
 using v1::RolloutHost;
 
 constexpr size_t kMostHostsOfOneState = 250;
+// Hosts finish in waves, so the pace is taken over this many windows' worth.
+constexpr size_t kWindowsOfPace = 4;
+// A sound agent has answered by then.
+constexpr Duration kTimeToAnswer = 2s;
 
 v1::Rollout::Counts counts_by(auto count) {
   v1::Rollout::Counts counts;
@@ -24,27 +29,77 @@ v1::Rollout::Counts counts_by(auto count) {
   return counts;
 }
 
-std::string wait_of(const Rollout& rollout, const v1::Rollout& view, const Context& context, SpareRoom& spare_room) {
+std::string wait_for_ready_hosts(const Rollout& rollout, const Context& context) {
+  std::vector<std::string> away;
+  for (const std::string& name : rollout.hosts_in[RolloutHost::READY]) {
+    if (lease_left(rollout.step(name), context.clock) > 0s) continue;
+    if (context.fleet.hosts().at(name).up()) return "workers to take the ready hosts";
+    away.push_back(name);
+  }
+  if (away.empty()) return "workers to report their hosts, or for their leases to end";
+  return fmt::format("{}{} to return or be reported failed: ready, but not up", away.front(),
+                     away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "");
+}
+
+bool is_slow_to_answer(const RolloutStep& step, const ClusterClock& clock) {
+  return step.record.awaits_agent() && clock.since(step.record.reported_at()) >= kTimeToAnswer;
+}
+
+// It also sets `awaits_tenants`.
+std::string wait_of(const Rollout& rollout, v1::Rollout& view, const Context& context, SpareRoom& spare_room) {
   if (rollout.is_over()) return "";
   if (rollout.record.generation() != context.store.position().generation())
     return "an operator to check which hosts are being maintained, and resume it: the store was restored";
   if (view.state() == v1::Rollout::HALTED) return "an operator to look at the failed hosts, and resume it";
   if (view.state() == v1::Rollout::PAUSED) return "an operator to resume it";
-  if (const auto away = hosts_not_back(rollout, context.fleet); !away.empty()) {
-    return fmt::format("{}{} to return or be fenced: done, but unreachable", away.front()->name,
-                       away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "");
+  std::vector<const Host*> away = hosts_not_back(rollout, context.fleet);
+  std::erase_if(away, [&](const Host* host) {
+    return host->up() && !is_slow_to_answer(rollout.step(host->name), context.clock);
+  });
+  if (!away.empty()) {
+    return fmt::format("{}{} to return or be fenced: done, but {}", away.front()->name,
+                       away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "",
+                       away.front()->up() ? "its agent has not answered since" : "unreachable");
   }
   const v1::Rollout::Counts& counts = view.counts();
   if (counts.emptying() > 0) return "";
-  if (counts.ready() > 0) return "workers to maintain the ready hosts";
+  if (counts.ready() > 0) return wait_for_ready_hosts(rollout, context);
   if (counts.pending() == 0) return counts.blocked() > 0 ? "its blocked hosts" : "";
   size_t tried = 0;
+  const Vm* not_due = nullptr;
   for (const std::string& host : rollout.hosts_in[RolloutHost::PENDING]) {
-    if (spare_room.percent_without({host}) >= view.limits().reserve_percent()) return "";
+    if (spare_room.percent_without({host}) >= view.limits().reserve_percent()) {
+      not_due = vm_not_yet_due(context.fleet.hosts().at(host), rollout, context);
+      if (!not_due) return "";
+    }
     if (++tried == kMostHostsOfOneState) break;
   }
+  view.set_awaits_tenants(not_due != nullptr);
+  if (not_due) return "tenants: " + describe_wait(*not_due, wait_for_schedule(*not_due, rollout, context), context);
   return fmt::format("room: {}% must stay free with another host out, and {:.1f}% is free now",
                      view.limits().reserve_percent(), view.spare_percent());
+}
+
+uint64_t last_progress(const Rollout& rollout) {
+  return std::max(rollout.record.resumed_at(), rollout.report_times.empty() ? 0 : *rollout.report_times.rbegin());
+}
+
+// Nothing until about a window's worth of hosts have been reported since it was last resumed.
+std::optional<Duration> time_left(const Rollout& rollout, const ClusterClock& clock) {
+  const size_t out = rollout.hosts_out();
+  const size_t to_do = out + rollout.hosts_in[RolloutHost::PENDING].size();
+  size_t reports = 0;
+  uint64_t from = rollout.record.resumed_at();
+  for (auto time = rollout.report_times.rbegin(); time != rollout.report_times.rend() && *time > from; ++time) {
+    reports == kWindowsOfPace* rollout.stored().limits().max_hosts() ? void(from = *time) : void(++reports);
+  }
+  if (rollout.state() != v1::Rollout::RUNNING || to_do == 0 || reports == 0 || reports < out) return std::nullopt;
+  const Duration each = from_ms(last_progress(rollout) - from) / static_cast<int64_t>(reports);
+  const Duration wave = each * static_cast<int64_t>(std::max<size_t>(out, 1));
+  const Duration since = clock.since(last_progress(rollout));
+  // That pace no longer holds.
+  if (since > static_cast<int64_t>(kWindowsOfPace) * wave) return std::nullopt;
+  return each * static_cast<int64_t>(to_do) - std::min(since, wave / 2);
 }
 
 }  // namespace
@@ -56,6 +111,10 @@ v1::Rollout RolloutViews::summary(const Rollout& rollout) const {
   view.set_state(rollout.state());
   *view.mutable_limits() = stored.limits();
   *view.mutable_settings() = stored.settings();
+  if (stored.has_overrides()) *view.mutable_overrides() = stored.overrides();
+  view.set_hosts_not_back(hosts_not_back(rollout, context.fleet).size());
+  if (const auto left = time_left(rollout, context.clock)) view.set_seconds_left(to_seconds(*left));
+  if (!rollout.is_over()) view.set_seconds_since_progress(to_seconds(context.clock.since(last_progress(rollout))));
   view.set_created_at(stored.created_at());
   view.set_finished_at(stored.finished_at());
   *view.mutable_counts() = counts_by([&](RolloutHost::State state) { return rollout.hosts_in[state].size(); });
@@ -93,8 +152,10 @@ RolloutHost RolloutViews::host(const Rollout& rollout, const std::string& name) 
   view.set_reason(step.record.reason());
   view.set_drain(step.record.drain());
   view.set_worker(step.record.worker());
+  if (is_slow_to_answer(step, context.clock) && host.in_service()) view.set_reason("its agent has yet to answer");
   if (view.state() != RolloutHost::EMPTYING && view.state() != RolloutHost::READY) return view;
   const Duration left = lease_left(step, context.clock);
+  if (left == 0s) view.clear_worker();
   view.set_reason(left > 0s ? "its worker's lease ends in " + to_string(left) + ", unless renewed"
                             : why_not_safe_to_reboot(host, context, reports));
   return view;

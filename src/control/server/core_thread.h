@@ -18,15 +18,19 @@ class CoreThread : public Clock {
 
   boost::asio::io_context& io() { return io_; }
 
-  // These three may be called from any thread.
+  // These four may be called from any thread.
   void run(auto work) {
-    ++waiting_;
-    boost::asio::post(io_, [this, work = std::move(work)]() mutable {
+    const Time posted = now();
+    if (waiting_++ == 0) head_posted_ = posted;
+    boost::asio::post(io_, [this, posted, work = std::move(work)]() mutable {
+      head_posted_ = posted;
       --waiting_;
       work();
     });
   }
-  bool overloaded() const { return waiting_ > kMostWaiting; }
+  // Whatever can be refused or left out should be.
+  bool overloaded() const { return full() || (waiting_ > kBacklog && now() - head_posted_.load() > kLongestWait); }
+  bool full() const { return waiting_ > kMostWaiting; }
   // Sending a message means encoding, encrypting and a system call, none of which needs the core.
   void hand_off(auto work) { boost::asio::post(senders_, std::move(work)); }
 
@@ -42,12 +46,18 @@ class CoreThread : public Clock {
 
  private:
   static constexpr size_t kMostWaiting = 50'000;
+  // A long wait behind less than this comes from one long turn or a paused process, and shedding would not shorten it.
+  static constexpr size_t kBacklog = 1000;
+  // Half of what a client allows its first try.
+  static constexpr Duration kLongestWait = 500ms;
 
   std::function<void()> on_wake_;
   boost::asio::io_context io_;
   boost::asio::steady_timer timer_{io_};
   boost::asio::thread_pool senders_{1};
   std::atomic<size_t> waiting_ = 0;
+  // About when the oldest of them was.
+  std::atomic<Time> head_posted_;
 };
 
 }  // namespace baton::control

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/version.h"
+#include "control/hosts/gossiper.h"
 #include "control/requests/agent_version.h"
 #include "control/requests/bounds.h"
 #include "control/requests/validation.h"
@@ -20,6 +21,9 @@ constexpr int kMostUnheard = 64;
 constexpr Duration kHelloWithin = 10s;
 constexpr int kMostGossipInFlight = 32;
 constexpr Duration kGossipGoesStale = 1s;
+// About a millisecond of the core thread.
+constexpr int kReportsAtOnce = 40;
+constexpr Duration kLongestWaitOfReports = 500ms;
 
 // How often a controller whose certificate was refused is called again, to see whether it has a new one.
 constexpr Duration kRedialEvery = 2s;
@@ -124,7 +128,7 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
       if (!greeted_ || message.has_hello()) return end(to_grpc(status));
       if (!absl::IsInvalidArgument(status) || !drop_bad_reports(message)) message.Clear();
     }
-    greeted_ = true;
+    greeted_ |= message.has_hello();
     const bool hold = ++unheard_ >= kMostUnheard || debt > Duration::zero();
     core_.run([self = self(), message = std::move(message), status, hold, debt] {
       if (!status.ok()) self->explain_refusal(status);
@@ -136,10 +140,14 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
 
   // The core would only hang up, and the host would not learn why.
   absl::Status check(const cluster::HostMessage& message) const {
-    if (!message.has_hello()) return greeted_ ? absl::OkStatus() : absl::InvalidArgumentError("begin with a Hello");
-    if (!host_.empty() && message.hello().spec().name() != host_) {
+    if (!message.has_hello() && !message.has_standby()) {
+      return greeted_ ? absl::OkStatus() : absl::InvalidArgumentError("begin with a Hello");
+    }
+    const std::string& name = message.has_hello() ? message.hello().spec().name() : message.standby().host();
+    if (!host_.empty() && name != host_) {
       return absl::PermissionDeniedError("this certificate is host " + host_ + "'s, and no other's");
     }
+    if (message.has_standby()) return absl::OkStatus();
     const absl::Status valid = validate(message.hello().spec());
     return valid.ok() ? check_agent_version(message.hello(), version()) : valid;
   }
@@ -341,7 +349,16 @@ void ColleagueService::on_gossip(UnaryCall& call, const grpc::ByteBuffer& bytes)
   if (!grpc::SerializationTraits<cluster::Gossip>::Deserialize(&copy, &gossip).ok()) {
     return call.fail(absl::InternalError("the bytes that came are not gossip"));
   }
-  if (!core_.overloaded()) core_.run([this, gossip = std::move(gossip)] { controller_.on_gossip(gossip); });
+  if (core_.overloaded() || reports_.longest_wait() > kLongestWaitOfReports) drop_progress(gossip);
+  google::protobuf::RepeatedPtrField<cluster::Gossip::Report> reports;
+  reports.Swap(gossip.mutable_reports());
+  // The rest includes the only sign of life of the hosts that its sender serves for us.
+  if (!core_.full()) core_.run([this, gossip = std::move(gossip)] { controller_.on_gossip(gossip); });
+  for (auto next = reports.begin(); next != reports.end();) {
+    cluster::Gossip part;
+    while (next != reports.end() && part.reports_size() < kReportsAtOnce) *part.add_reports() = std::move(*next++);
+    reports_.add([this, part = std::move(part)] { controller_.on_gossip(part); });
+  }
   call.respond(cluster::Told{});
 }
 

@@ -9,6 +9,7 @@
 #include "baton/cluster_service.grpc.pb.h"
 #include "control/controller.h"
 #include "control/server/access/doorkeeper.h"
+#include "control/server/background_queue.h"
 #include "control/server/core_thread.h"
 #include "control/server/unary_call.h"
 #include "store/calls.h"
@@ -84,6 +85,7 @@ class ColleagueService final : public cluster::Colleague::Service {
 
   CoreThread& core_;
   Controller& controller_;
+  BackgroundQueue reports_{core_};
 };
 
 }  // namespace baton::control

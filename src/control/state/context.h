@@ -4,7 +4,6 @@
 #include <functional>
 #include <random>
 
-#include "base/shared_period.h"
 #include "control/state/checked_store.h"
 #include "control/state/cluster_clock.h"
 #include "control/state/fleet.h"
@@ -73,8 +72,6 @@ class Context {
   // Transactions go through commit(), so that the mirror learns of them.
   CheckedStore store;
   ClusterClock clock;
-  // When hosts probe their round trips. Every controller follows the planner.
-  SharedPeriod probes{kProbePeriod};
   // See booking.h.
   uint64_t creations_in_doubt = 0;
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "control/state/keys.h"
 #include "hypervisor/shape.h"
@@ -162,7 +163,7 @@ void Fleet::absorb(const store::Entry& entry, Revision as_of) {
 }
 
 const Host* Fleet::host(const std::string& name) const {
-  const Host* host = find(hosts_, name);
+  const Host* host = find_in(hashed_hosts_, name);
   return host && host->registered() ? host : nullptr;
 }
 
@@ -300,9 +301,10 @@ void Fleet::apply_booking(Host& host, store::Entry booking) {
 }
 
 Host& Fleet::host_entry(const std::string& name) {
-  const auto [entry, added] = hosts_.try_emplace(name);
-  if (added) entry->second.name = name;
-  return entry->second;
+  if (Host* known = find_in(hashed_hosts_, name)) return *known;
+  auto& [key, host] = *hosts_.try_emplace(hosts_.end(), name);
+  host.name = name;
+  return *(hashed_hosts_[key] = &host);
 }
 
 void Fleet::apply_host(const std::string& name, const std::string* value, Revision revision) {
@@ -314,6 +316,7 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
   const bool removed = host.record.removed();
   set_member(unaccounted_, name, !host.accounted_for && !removed);
   set_member(removed_, name, removed);
+  set_member(not_up_, name, !host.up() || removed);
   hosts_by_rack_.set(host.spec().rack(), name, !removed);
   set_member(fenced_, name, host.record.fenced() && !host.retired());
   set_member(unreachable_, name, host.record.unreachable() && !host.record.fenced() && !removed);
@@ -323,13 +326,20 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
 }
 
 void Fleet::apply_vm(const std::string& name, const std::string* value, Revision revision) {
-  if (!is_news(vms_, name, value, revision)) return;
-  Vm* vm = &vms_[name];
+  Vm* vm = find_in(hashed_vms_, name);
+  if (vm ? vm->revision >= revision : !value) return;
+  if (!vm) {
+    // A listing is in order of name.
+    auto& [key, added] = *vms_.try_emplace(vms_.end(), name);
+    vm = hashed_vms_[key] = &added;
+    vm->name = name;
+  }
   index(*vm, false);
   cluster::VmRecord before;
   before.Swap(&vm->record);
   if (value) {
-    fill(vms_, name, *value, revision);
+    vm->record.ParseFromString(*value);
+    vm->revision = revision;
     vm->size = hypervisor::state_size(vm->record.spec());
     vm->resources = Resources::of(vm->record.spec());
     vm->likeness = likeness_of(vm->record.spec());
@@ -337,6 +347,7 @@ void Fleet::apply_vm(const std::string& name, const std::string* value, Revision
     vm->owner = vm->record.owner().empty() ? &kNoHost : &host_entry(vm->record.owner());
     index(*vm, true);
   } else {
+    hashed_vms_.erase(name);
     vms_.erase(name);
     vm = nullptr;
   }
@@ -346,7 +357,9 @@ void Fleet::apply_vm(const std::string& name, const std::string* value, Revision
   for (Listener* listener : listeners_) listener->on_vm(before, vm, revision);
 
   auto hosts = hosts_named(before);
-  if (vm) std::ranges::copy(hosts_named(vm->record), std::back_inserter(hosts));
+  for (auto& host : vm ? hosts_named(vm->record) : std::vector<std::string>{}) {
+    if (std::ranges::count(hosts, host) == 0) hosts.push_back(std::move(host));
+  }
   for (const auto& host : hosts) {
     for (Listener* listener : listeners_) listener->on_host_load(host_entry(host));
   }
@@ -356,8 +369,10 @@ void Fleet::index(const Vm& vm, bool present) {
   const int step = present ? 1 : -1;
   if (vm.revision == 0) return;
   vms_by_generation_[vm.record.generation()] += step;
+  vms_by_group_.set(vm.record.policy().group(), vm.name, present);
   if (!vm.record.deleting()) vms_by_missing_in_[vm.record.missing_in()] += step;
   if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
+  if (vm.record.deleting() || !vm.record.leftovers().empty()) set_member(untidy_, vm.name, present);
   if (vm.record.newly_placed() || vm.record.attempt().state() == cluster::Attempt::ARMED) {
     set_member(to_witness_, {vm.revision, vm.name}, present && vm.record.generation() == generation_);
   }
@@ -404,6 +419,8 @@ void Fleet::index(const Migration& migration, bool present) {
 
 void Fleet::apply_drain(const std::string& name, const std::string* value, Revision revision) {
   if (!is_news(drains_, name, value, revision)) return;
+  unfinished_drains_.erase(name);
+  incomplete_drains_.erase(name);
   if (!value) return void(drains_.erase(name));
   Drain& drain = fill(drains_, name, *value, revision);
   supply_generation(drain);
@@ -411,6 +428,8 @@ void Fleet::apply_drain(const std::string& name, const std::string* value, Revis
   if (drain.record.generation() != generation_ && drain.stored().state() == v1::Drain::RUNNING) {
     drain.record.mutable_drain()->set_state(v1::Drain::PAUSED);
   }
+  if (!is_over(drain.stored())) unfinished_drains_.insert(name);
+  if (drain.stored().state() == v1::Drain::INCOMPLETE) incomplete_drains_.insert(name);
   stay_after(drain.record.created(), revision);
   drain.hosts = {drain.record.hosts().begin(), drain.record.hosts().end()};
   for (const auto& host : drain.hosts) host_entry(host);
@@ -489,7 +508,7 @@ void Fleet::apply_rollout(const std::string& name, const std::string* value, Rev
   const bool is_unfinished = value && !rollout.is_over();
   if (!value && rollout.steps.empty()) rollouts_.erase(name);
   for (Listener* listener : listeners_) listener->on_rollout();
-  if (!was_unfinished && !is_unfinished) return;
+  if (was_unfinished == is_unfinished) return;
   for (auto& [host_name, host] : hosts_) {
     if (match_rollouts(host)) unannounced_.push_back(&host);
   }
@@ -505,17 +524,19 @@ void Fleet::apply_rollout_step(const std::string& path, const std::string* value
   rollout.set_step(host.name, value, revision);
   rollout_records_ += rollout.steps.size();
   if (rollout.revision == 0 && rollout.steps.empty()) rollouts_.erase(name);
+  for (Listener* listener : listeners_) listener->on_rollout();
   if (!match_rollouts(host)) return;
   for (Listener* listener : listeners_) listener->on_host_load(host);
 }
 
 bool Fleet::match_rollouts(Host& host) {
-  bool awaits = false;
+  Maintenance left = Maintenance::kNone;
   for (auto& [name, rollout] : rollouts_) {
     rollout.index(host);
-    awaits |= rollout.has_yet_to_begin(host.name);
+    if (rollout.has_yet_to_begin(host.name)) left = Maintenance::kAwaited;
+    if (rollout.awaiting_agents.contains(host.name)) left = std::max(left, Maintenance::kUnconfirmed);
   }
-  return std::exchange(host.awaits_maintenance, awaits) != awaits;
+  return std::exchange(host.maintenance, left) != left;
 }
 
 void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value,
@@ -531,14 +552,26 @@ void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, cons
 
 void Fleet::apply_receipt(const std::string& name, const std::string* value, Revision revision) {
   if (!is_news(receipts_, name, value, revision)) return;
-  const auto by_age = [this](const Receipt& receipt) {
-    return receipt.record.refusal_code() == 0 ? &receipts_by_age_ : &refusals_by_age_;
-  };
-  if (const Receipt* before = find(receipts_, name)) by_age(*before)->erase({before->record.created().order(), name});
+  if (const Receipt* before = find(receipts_, name)) index(*before, false);
   if (!value) return void(receipts_.erase(name));
-  const cluster::Moment& created = fill(receipts_, name, *value, revision).record.created();
-  stay_after(created, revision);
-  by_age(receipts_.at(name))->emplace(created.order(), name);
+  const Receipt& receipt = fill(receipts_, name, *value, revision);
+  stay_after(receipt.record.created(), revision);
+  index(receipt, true);
+}
+
+void Fleet::index(const Receipt& receipt, bool present) {
+  const uint64_t order = receipt.record.created().order();
+  set_member(receipt.record.refusal_code() == 0 ? receipts_by_age_ : refusals_by_age_, {order, receipt.name}, present);
+  for (const uint64_t subject : receipt.record.decided()) {
+    set_member(decisions_, {subject, receipt.revision, receipt.name}, present);
+  }
+}
+
+const Receipt* Fleet::last_decision_on(uint64_t subject) const {
+  const auto after = decisions_.lower_bound({subject, std::numeric_limits<Revision>::max(), ""});
+  if (after == decisions_.begin()) return nullptr;
+  const auto& [its_subject, revision, name] = *std::prev(after);
+  return its_subject == subject ? find(receipts_, name) : nullptr;
 }
 
 void Fleet::apply_revocation(const std::string& name, const std::string* value, Revision revision) {

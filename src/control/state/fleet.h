@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 #include <string>
+#include <tuple>
+#include <unordered_map>
 #include <vector>
 
 #include "base/ids.h"
@@ -21,7 +23,10 @@ using store::Revision;
 using Names = std::set<std::string>;
 
 struct ByName {
+  using is_transparent = void;  // NOLINT(readability-identifier-naming)
   bool operator()(const auto* left, const auto* right) const { return left->name < right->name; }
+  bool operator()(const auto* left, const std::string& right) const { return left->name < right; }
+  bool operator()(const std::string& left, const auto* right) const { return left < right->name; }
 };
 
 struct Host;
@@ -51,6 +56,15 @@ struct Cordon {
   const v1::Cordon& stored() const { return record.cordon(); }
 };
 
+// What a rollout has yet to do with a host. The lowest is the best to put a VM on.
+enum class Maintenance : uint8_t {
+  kNone,
+  // It was reported done, but its agent has not answered since.
+  kUnconfirmed,
+  // It has yet to be begun, so a VM that is put there will have to move again.
+  kAwaited,
+};
+
 // It stays in the mirror even once it is removed. It may be known from a VM's record before its own arrives.
 struct Host {
   std::string name;
@@ -73,8 +87,7 @@ struct Host {
   uint64_t attempts_ended = 0;
   // It has reported its copies in this generation, or was fenced in it. Otherwise it may hold any VM, and is not up.
   bool accounted_for = false;
-  // A rollout has yet to begin it, so a VM that is put there will have to move again.
-  bool awaits_maintenance = false;
+  Maintenance maintenance = Maintenance::kNone;
 
   const v1::HostSpec& spec() const { return record.spec(); }
   bool registered() const { return revision != 0; }
@@ -176,6 +189,7 @@ class Fleet : public store::Store::Follower {
     virtual void on_migration(const Migration& /*migration*/) {}
     virtual void on_migration_expired(const std::string& /*name*/) {}
     virtual void on_drain(const Drain& /*drain*/) {}
+    // Its record or one of its steps changed.
     virtual void on_rollout() {}
     // An operator changed a link's or an uplink's capacity or cap. A drain's cap comes with on_drain.
     virtual void on_bandwidth() {}
@@ -213,7 +227,7 @@ class Fleet : public store::Store::Follower {
 
   // Null if there is none.
   const Host* host(const std::string& name) const;
-  const Vm* vm(const std::string& name) const { return find(vms_, name); }
+  const Vm* vm(const std::string& name) const { return find_in(hashed_vms_, name); }
   const Migration* migration(const std::string& name) const { return find(migrations_, name); }
   const Drain* drain(const std::string& name) const { return find(drains_, name); }
   const Cordon* cordon(const std::string& name) const { return find(cordons_, name); }
@@ -235,7 +249,8 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Revision>& lifted() const { return lifted_; }
   const std::map<std::string, Member>& members() const { return members_; }
   const store::Entry& planner() const { return planner_; }
-  // Makes a transaction fail if a cordon has been made that the mirror lacks. Each that gives a host a VM needs this,
+  // Makes a transaction fail if the mirror lacks a cordon of racks, of labels or of many hosts. Other cordons write
+  // their hosts' bookings. Each transaction that gives a host a VM needs both this and a booking (placement/booking.h),
   // or the VM could land on a host that has been called safe to reboot.
   store::Condition no_new_cordons() const;
   // The same for the receipts of calls that wrote this key, which is one of keys::kTopic.
@@ -253,12 +268,16 @@ class Fleet : public store::Store::Follower {
   // The hosts of each, by its name.
   const std::map<std::string, Names>& racks() const { return hosts_by_rack_.groups(); }
   const Names& hosts_in_rack(const std::string& rack) const { return hosts_by_rack_[rack]; }
+  // Unreachable, fenced or removed.
+  const Names& hosts_not_up() const { return not_up_; }
   const Names& unreachable_hosts() const { return unreachable_; }
   const std::set<const Host*, ByName>& cordoned_hosts() const { return cordoned_; }
   const Names& cordons_with_joined_hosts() const { return with_joined_hosts_; }
   const Names& fenced_hosts() const { return fenced_; }
   // Those that have failed to start, and have not run since.
   const Names& unstartable_vms() const { return unstartable_; }
+  // Those that are being deleted, or have leftovers.
+  const Names& untidy_vms() const { return untidy_; }
   // By the VMs whose records name the host, and by the other copies that it lists.
   Resources used_on(const Host& host) const;
   size_t removed_hosts() const { return removed_.size(); }
@@ -276,23 +295,38 @@ class Fleet : public store::Store::Follower {
   size_t vms_missing_in(uint64_t generation) const { return count_in(vms_by_missing_in_, generation); }
   // For each name, the hosts whose lists of unrecorded copies have it. See unrecorded.h.
   const Index& hosts_by_unrecorded_vm() const { return hosts_by_unrecorded_vm_; }
+  const Names& vms_in_group(const std::string& group) const { return vms_by_group_[group]; }
   const Names& migrations_of_vm(const std::string& vm) const { return migrations_by_vm_[vm]; }
   const Names& migrations_of_host(const std::string& host) const { return migrations_by_host_[host]; }
   const Names& migrations_of_drain(const std::string& drain) const { return migrations_by_drain_[drain]; }
+  const Names& unfinished_drains() const { return unfinished_drains_; }
+  const Names& incomplete_drains() const { return incomplete_drains_; }
   const Names& unfinished_migrations() const { return unfinished_; }
   size_t running_migrations() const { return running_; }
   bool is_dropped_by_its_drain(const v1::Migration& migration) const {
     const Drain* its = drain(migration.drain());
+    if (its && its->record.out_of_time()) return true;
     return its && (its->stored().state() == v1::Drain::CANCELLED || !its->hosts.contains(migration.source()));
   }
   const Timeline& finished_migrations() const { return finished_; }
   // Those of calls that took effect, and those of the others.
   const Timeline& receipts_by_age() const { return receipts_by_age_; }
   const Timeline& refusals_by_age() const { return refusals_by_age_; }
+  // That of the latest call to decide the subject with this hash, or null. See Calls::Subjects.
+  const Receipt* last_decision_on(uint64_t subject) const;
 
  private:
   using Counts = std::map<uint64_t, size_t>;
 
+  // In a large fleet a search of a std::map misses the cache at nearly every level. The keys are the map's own.
+  template <typename Row>
+  using Hashed = std::unordered_map<std::string_view, Row*>;
+
+  template <typename Row>
+  static Row* find_in(const Hashed<Row>& rows, const std::string& name) {
+    const auto found = rows.find(name);
+    return found == rows.end() ? nullptr : found->second;
+  }
   static size_t count_in(const Counts& counts, uint64_t key) { return counts.contains(key) ? counts.at(key) : 0; }
   void put(const store::Entry& entry);
   // A null `value` erases.
@@ -312,7 +346,7 @@ class Fleet : public store::Store::Follower {
   void set_cordon(Host& host, const Cordon& cordon, Revision revision);
   void apply_rollout(const std::string& name, const std::string* value, Revision revision);
   void apply_rollout_step(const std::string& path, const std::string* value, Revision revision);
-  // Returns whether `awaits_maintenance` has changed.
+  // Returns whether `maintenance` has changed.
   bool match_rollouts(Host& host);
   void apply_receipt(const std::string& name, const std::string* value, Revision revision);
   void apply_revocation(const std::string& name, const std::string* value, Revision revision);
@@ -326,6 +360,7 @@ class Fleet : public store::Store::Follower {
   static void apply_booking(Host& host, store::Entry booking);
   void index(const Vm& vm, bool present);
   void index(const Migration& migration, bool present);
+  void index(const Receipt& receipt, bool present);
   Host& host_entry(const std::string& name);
 
   std::vector<Listener*> listeners_;
@@ -344,12 +379,14 @@ class Fleet : public store::Store::Follower {
 
   std::map<std::string, Host> hosts_;
   std::map<std::string, Vm> vms_;
+  Hashed<Host> hashed_hosts_;
+  Hashed<Vm> hashed_vms_;
   std::map<std::string, Migration> migrations_;
   std::map<std::string, Drain> drains_;
   std::map<std::string, Rollout> rollouts_;
   // Of rollouts and their steps.
   size_t rollout_records_ = 0;
-  // The start or the end of a rollout may change `awaits_maintenance` for the whole fleet. That is only a preference,
+  // The start or the end of a rollout may change `maintenance` for the whole fleet. That is only a preference,
   // so listeners hear of a few of these hosts at a time.
   std::vector<const Host*> unannounced_;
   BandwidthTable links_;
@@ -369,6 +406,7 @@ class Fleet : public store::Store::Follower {
   Revision quorum_revision_ = 0;
 
   Index hosts_by_rack_;
+  Names not_up_;
   Names unreachable_;
   Names fenced_;
   std::set<const Host*, ByName> cordoned_;
@@ -380,17 +418,23 @@ class Fleet : public store::Store::Follower {
   Names unaccounted_;
   std::set<std::pair<Revision, std::string>> to_witness_;
   Names unstartable_;
+  Names untidy_;
   Counts vms_by_generation_;
   Counts vms_by_missing_in_;
   Index hosts_by_unrecorded_vm_;
+  Index vms_by_group_;
   Index migrations_by_vm_;
   Index migrations_by_host_;
   Index migrations_by_drain_;
+  Names unfinished_drains_;
+  Names incomplete_drains_;
   Names unfinished_;
   size_t running_ = 0;
   Timeline finished_;
   Timeline receipts_by_age_;
   Timeline refusals_by_age_;
+  // A subject's hash, and the revision and name of a receipt that decided it.
+  std::set<std::tuple<uint64_t, Revision, std::string>> decisions_;
 };
 
 bool carries_labels(const Host& host, const v1::HostSelector& selector);

@@ -34,13 +34,13 @@ inline const std::string kUplink = kMirrored + "uplink/";
 inline const std::string kUnrecorded = kMirrored + "unrecorded/";  // UnrecordedCopies, by host
 inline const std::string kCluster = kMirrored + "cluster";         // ClusterRecord
 inline const std::string kQuorum = kMirrored + "quorum";           // QuorumRecord
-// By host: the controller that last booked a slot there. See booking.h.
+// By host: the controller that last booked a slot there, unless a cordon has come since. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.
 inline const std::string kPlanner = kMirrored + "planner";
 inline const std::string kClock = kMirrored + "clock";        // ClockReading
 inline const std::string kProgress = kMirrored + "progress";  // ProgressBoard
-// The name of the cordon that was made last. See Fleet::no_new_cordons.
+// The name of the last cordon to be made of racks, of labels or of many hosts. See Fleet::no_new_cordons.
 inline const std::string kNewestCordon = kMirrored + "newest-cordon";
 // By a small hash of a topic. Only the revision matters: that of the last call to decide any of it. See
 // Calls::Subjects.

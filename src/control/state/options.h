@@ -30,6 +30,8 @@ struct Options {
   uint32_t fleet_limit = 5000;
   // Attached at once. Each takes a file descriptor.
   size_t most_hosts = 50'000;
+  // In a fleet of at least this many, hosts keep standby streams. In a smaller one a takeover is quick without.
+  size_t standbys_from_hosts = 500;
   // How long finished migrations and drains are kept.
   Duration keep_finished = 1h;
   // How long idempotency keys and the audit trail are kept.

@@ -65,8 +65,12 @@ size_t Rollout::hosts_out(const std::string& rack) const {
 void Rollout::set_step(const std::string& host, const std::string* value, Revision at) {
   RolloutStep& step = steps[host];
   if (step.record.state() == RolloutHost::FAILED) --failures_by_round[step.record.round()];
+  awaiting_agents.erase(host);
+  if (step.record.reported_at() != 0) report_times.erase(report_times.find(step.record.reported_at()));
   if (!value) return void(steps.erase(host));
   step.record.ParseFromString(*value);
+  if (step.record.awaits_agent()) awaiting_agents.insert(host);
+  if (step.record.reported_at() != 0) report_times.insert(step.record.reported_at());
   step.revision = at;
   if (!RolloutHost::State_IsValid(step.record.state())) step.record.set_state(RolloutHost::FAILED);
   if (step.record.state() == RolloutHost::FAILED) ++failures_by_round[step.record.round()];

@@ -39,6 +39,10 @@ struct Rollout {
   // Pending and blocked hosts. No rack's set is empty.
   std::map<std::string, std::set<std::string>> waiting_by_rack;
   std::map<uint32_t, uint32_t> failures_by_round;
+  // Those that were reported done, and whose agents have not answered since.
+  std::set<std::string> awaiting_agents;
+  // The cluster time of each host's report.
+  std::multiset<uint64_t> report_times;
   // What its selector names.
   std::set<std::string> named_hosts;
   std::set<std::string> named_racks;

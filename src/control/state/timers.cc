@@ -1,6 +1,8 @@
 // Keeps the clock's one wake-up set for the earliest alarm.
 #include "control/state/timers.h"
 
+#include <utility>
+
 namespace baton::control {
 
 void Timers::on_wake() {
@@ -8,7 +10,7 @@ void Timers::on_wake() {
   wake_ = Time::min();  // One call to the clock, at the end, is enough.
   while (!alarms_.empty() && alarms_.begin()->first < last) {
     Alarm& alarm = *alarms_.extract(alarms_.begin()).mapped();
-    alarm.slot_ = {kNever, 0};
+    due_ = std::exchange(alarm.slot_, {kNever, 0}).first;
     const auto ring = alarm.ring_;  // It may destroy its own alarm.
     ring();
   }

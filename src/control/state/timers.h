@@ -18,6 +18,8 @@ class Timers {
   uint64_t wall_ms() const { return clock_.wall_ms(); }
   // Rings the alarms that were due when it was called. One that is set meanwhile waits for the next turn.
   void on_wake();
+  // When the alarm that is ringing was due. Messages that arrived since may still be waiting for this thread.
+  Time due() const { return due_; }
 
  private:
   friend class Alarm;
@@ -29,6 +31,7 @@ class Timers {
   std::map<Slot, Alarm*> alarms_;
   uint64_t next_ = 0;
   Time wake_ = kNever;
+  Time due_;
 };
 
 class Alarm {

@@ -1,6 +1,8 @@
 // Judges a VM again whenever its record or its owner's changes.
 #include "control/status/down_vms.h"
 
+#include "migration/ownership/record.h"
+
 namespace baton::control {
 namespace {
 
@@ -12,21 +14,30 @@ constexpr Duration kTimeToStart = 10s;
 DownVms::DownVms(Context& context, Reports& reports)
     : context_(context), reports_(reports), alarm_(context.timers, [this] { count_overdue(); }) {
   context.fleet.add_listener(*this);
-  reports.on_claim_news = [this](const Vm& vm) { update(vm.name, cause_for(vm)); };
+  reports.on_claim_news = [this](const Vm& vm) { judge(vm); };
 }
 
 void DownVms::on_host(const Host& host) {
   for (const Vm* vm : host.vms) {
-    if (vm->owner == &host) update(vm->name, cause_for(*vm));
+    if (vm->owner == &host) judge(*vm);
   }
 }
 
 void DownVms::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
-  vm ? update(vm->name, cause_for(*vm)) : update(before.name(), std::nullopt);
+  if (vm) return judge(*vm);
+  not_at_rest_.erase(before.name());
+  update(before.name(), std::nullopt);
+}
+
+void DownVms::judge(const Vm& vm) {
+  const std::optional<Cause> cause = cause_for(vm);
+  const bool at_rest = !cause && !vm.record.deleting() && vm.record.migration().empty();
+  at_rest ? void(not_at_rest_.erase(vm.name)) : void(not_at_rest_.insert(vm.name));
+  update(vm.name, cause);
 }
 
 std::optional<DownVms::Cause> DownVms::cause_for(const Vm& vm) const {
-  if (vm.record.deleting()) return std::nullopt;
+  if (vm.record.deleting() || migration::is_powered_off(vm.record)) return std::nullopt;
   if (!context_.is_current(vm.record)) return kNotFound;
   if (vm.owner->record.fenced()) return kHostFenced;
   if (!vm.owner->up()) return kHostUnreachable;

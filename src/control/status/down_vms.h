@@ -19,6 +19,8 @@ class DownVms : private Fleet::Listener {
   DownVms(Context& context, Reports& reports);
 
   const std::map<std::string, Cause>& all() const { return down_; }
+  // Those, and every other that may be in any state but RUNNING.
+  const Names& not_at_rest() const { return not_at_rest_; }
   const std::array<size_t, kCauses>& counts() const { return counts_; }
 
  private:
@@ -26,12 +28,14 @@ class DownVms : private Fleet::Listener {
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
 
   std::optional<Cause> cause_for(const Vm& vm) const;
+  void judge(const Vm& vm);
   void update(const std::string& name, std::optional<Cause> cause);
   void count_overdue();
 
   Context& context_;
   const Reports& reports_;
   std::map<std::string, Cause> down_;
+  Names not_at_rest_;
   std::array<size_t, kCauses> counts_{};
   // Those that are starting or changing hands, and when each will count as down; and the same in order of time.
   std::map<std::string, Time> due_;

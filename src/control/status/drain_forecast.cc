@@ -15,7 +15,7 @@ namespace {
 
 using v1::Bottleneck;
 
-// A cap or a capacity accounts for a rate that reaches this share of it. Probes and handovers leave gaps.
+// A cap or a capacity accounts for a rate that reaches this share of it. Handovers leave gaps.
 constexpr double kNearlyFull = 0.8;
 // Rates or times within this factor count as the same. Shares are never exact, and a rate beside tenants' TCP swings so
 // far.

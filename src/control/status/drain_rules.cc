@@ -3,6 +3,8 @@
 
 #include <limits>
 
+#include "migration/ending.h"
+
 namespace baton::control {
 namespace {
 
@@ -40,8 +42,17 @@ bool is_for_lack_of_a_host(const v1::Failure& failure) {
   return failure.reason() == v1::REASON_NO_CAPACITY || failure.reason() == v1::REASON_INCOMPATIBLE;
 }
 
+bool awaits_room(const Drain& drain, const v1::Failure& failure) {
+  return drain.stored().limits().wait_for_room() && !drain.record.out_of_time() &&
+         failure.reason() == v1::REASON_NO_CAPACITY;
+}
+
 Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement) {
-  Standing standing;
+  static const v1::Failure kOutOfTime =
+      migration::failed_ending(v1::REASON_DEADLINE, migration::Retry::kUseless, "the drain's time limit passed",
+                               "drain again, with a longer limit")
+          .failure();
+  Standing standing{.blocked_by = drain.record.out_of_time() ? &kOutOfTime : nullptr};
   std::map<v1::Reason, int> failures;
   uint64_t tries = 0;
   const v1::Failure* latest = nullptr;

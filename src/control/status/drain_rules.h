@@ -17,6 +17,9 @@ struct Standing {
 // Such a VM is blocked only for as long as no host can take it.
 bool is_for_lack_of_a_host(const v1::Failure& failure);
 
+// The drain does not end for a VM that is blocked by this.
+bool awaits_room(const Drain& drain, const v1::Failure& failure);
+
 Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement);
 
 // The record of a drain that is over, with those of its last migrations counted that have finished since.

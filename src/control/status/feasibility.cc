@@ -5,6 +5,8 @@
 
 #include "base/bit_rate.h"
 #include "control/bandwidth/allocator.h"
+#include "control/migrations/default_deadline.h"
+#include "control/migrations/vm_policy.h"
 #include "hypervisor/shape.h"
 #include "migration/allowance.h"
 #include "migration/convergence/situation.h"
@@ -35,6 +37,7 @@ Feasibility::Feasibility(const v1::Drain& drain, const Names& hosts, const Fleet
     : fleet_(fleet),
       reports_(reports),
       settings_(drain.settings()),
+      overrides_(drain.overrides()),
       drain_cap_(Rate::of(Bytes{drain.limits().cap_bytes_per_s()}, 1s)) {
   bool all_declared = true;
   for (const auto& [name, host] : fleet.hosts()) {
@@ -73,7 +76,8 @@ Feasibility::Limit Feasibility::slowest_limit(const Host& source) const {
 std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& source) const {
   using migration::failed_ending;
   if (auto stuck = why_stuck(vm, reports_)) return stuck;
-  const Duration budget = std::min(from_ms(settings_.pause_budget_ms()), migration::guest_allowance(settings_));
+  const v1::Settings strict = within_budget(settings_, vm.record.policy(), overrides_);
+  const Duration budget = std::min(from_ms(strict.pause_budget_ms()), migration::guest_allowance(strict));
   const Duration pause = hypervisor::stop_time(vm.record.spec()) + hypervisor::resume_time(vm.record.spec());
   if (!migration::fits_budget(pause, budget)) {
     return failed_ending(
@@ -84,7 +88,8 @@ std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& so
         .failure();
   }
   const Limit limit = slowest_limit(source);
-  const Duration deadline = from_ms(settings_.deadline_ms());
+  const Duration deadline =
+      settings_.has_deadline_ms() ? from_ms(settings_.deadline_ms()) : longest_default_deadline(vm);
   if (!limit.rate.known() || limit.rate.time_for(vm.size) < deadline) return std::nullopt;
   return failed_ending(v1::REASON_DEADLINE, migration::Retry::kUseless,
                        fmt::format("its {} take {} at the {} that {} allows, and the deadline is {}",

@@ -28,6 +28,7 @@ class Feasibility {
   const Fleet& fleet_;
   const Reports& reports_;
   const v1::Settings settings_;
+  const v1::Overrides overrides_;
   const Rate drain_cap_;
   // Unknown unless every destination's link is declared.
   Rate fastest_destination_;

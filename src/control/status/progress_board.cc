@@ -40,8 +40,8 @@ void ProgressBoard::update() {
     risen = true;
   };
   size_t hosts = 0;
-  for (const auto& [name, drain] : fleet.drains()) {
-    if (is_over(drain.stored())) continue;
+  for (const auto& name : fleet.unfinished_drains()) {
+    const Drain& drain = *fleet.drain(name);
     raise(name, views_.count_percent_done(drain));
     hosts += drain.hosts.size();
   }

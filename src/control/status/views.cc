@@ -6,6 +6,7 @@
 #include "control/bandwidth/bandwidth.h"
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/course.h"
+#include "control/migrations/schedule.h"
 #include "control/requests/etags.h"
 #include "control/status/reboot_safety.h"
 #include "migration/ownership/record.h"
@@ -18,8 +19,8 @@ std::string waiting_for_host(const std::string& host, std::string_view action) {
                      action);
 }
 
-std::string wait_to_recover(const Vm& vm, const Placement& placement) {
-  const Wish wish = Wish::to_recover(vm);
+std::string wait_to_recover(const Vm& vm, const Fleet& fleet, const Placement& placement) {
+  const Wish wish = Wish::to_recover(vm, fleet);
   return fmt::format("waiting for room on another host, since {} is fenced{}", vm.owner->name,
                      placement.choose(wish).host ? "" : ": " + placement.explain(wish).detail());
 }
@@ -35,12 +36,16 @@ std::string describe_attempt(const v1::Progress& progress, uint32_t attempts, do
 
 }  // namespace
 
+v1::Host::State Views::state_of(const Host& host) {
+  if (host.retired()) return v1::Host::REMOVED;
+  return host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE;
+}
+
 v1::Host Views::of(const Host& host) const {
   v1::Host view;
   *view.mutable_spec() = host.spec();
   *view.mutable_link() = bandwidth_of(fleet_.link_capacity(host), fleet_.host_cap(host));
-  view.set_state(host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE);
-  if (host.retired()) view.set_state(v1::Host::REMOVED);
+  view.set_state(state_of(host));
   view.set_fence_is_from_backup(view.state() == v1::Host::FENCED && !host.accounted_for);
   view.set_run(host.record.run());
   view.set_etag(etag_of(host, context_));
@@ -119,6 +124,7 @@ v1::Vm::State Views::state_of(const Vm& vm) const {
   const Migration* moving = fleet_.migration(vm.record.migration());
   if (vm.record.deleting() || (moving && moving->record.deletes_vm())) return v1::Vm::DELETING;
   if (!context_.is_current(vm.record)) return is_missing(vm) ? v1::Vm::MISSING : v1::Vm::UNKNOWN;
+  if (migration::is_powered_off(vm.record)) return v1::Vm::STOPPED;
   if (in_doubt(vm)) return v1::Vm::IN_DOUBT;
   if (is_held(vm)) return v1::Vm::UNKNOWN;
   if (!vm.owner->up()) return v1::Vm::UNKNOWN;
@@ -143,6 +149,8 @@ v1::Vm Views::of(const Vm& vm) const {
   view.set_migration(vm.record.migration());
   view.set_earlier_journals(vm.record.earlier_journals_size());
   view.set_etag(etag_of(vm, context_));
+  if (vm.record.has_policy()) *view.mutable_policy() = vm.record.policy();
+  if (auto move = planned_move_of(vm, context_)) *view.mutable_planned_move() = *std::move(move);
   if (!context_.is_current(vm.record)) {
     view.set_waiting_for(wait_after_restore(vm));
   } else if (const cluster::ClaimObstacle* obstacle = reports_.claim_obstacle(vm)) {
@@ -159,11 +167,13 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));
   } else if (vm.owner->record.fenced()) {
     const std::string rivals = wait_for_rival_copies(vm.record, context_);
-    view.set_waiting_for(rivals.empty() ? wait_to_recover(vm, placement_) : rivals);
+    view.set_waiting_for(rivals.empty() ? wait_to_recover(vm, fleet_, placement_) : rivals);
   } else if (!vm.owner->up() && !vm.record.owner().empty()) {
     view.set_waiting_for(waiting_for_host(vm.owner->name, "return"));
   } else if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) {
     view.set_waiting_for(std::move(wait));
+  } else if (vm.record.power() == cluster::VmRecord::SHUT_DOWN && view.state() != v1::Vm::STOPPED) {
+    view.set_waiting_for("waiting for its guest to shut down; `baton vm stop --force` cuts its power");
   } else if (!vm.record.start_failures().empty()) {
     view.set_waiting_for(migration::describe(*vm.record.start_failures().rbegin()));
   } else {
@@ -203,6 +213,10 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
     const v1::Progress& progress = reports_.of_migration(migration.name).progress;
     if (progress.attempt() != vm.record.attempt().number()) return "waiting for its hosts to begin";
     return describe_attempt(progress, migration.stored().attempts(), fleet_.percent_done(migration.name));
+  }
+  if (migration.stored().state() == v1::Migration::QUEUED) {
+    const Duration wait = wait_for_schedule(vm, migration.record, context_);
+    if (wait > 0s) return "waiting: " + describe_wait(vm, wait, context_);
   }
   if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) return wait;
   if (vm.record.epoch_run() == 0 || migration.record.restarts()) return "waiting for the VM to boot";

@@ -19,6 +19,7 @@ class Views {
   v1::Migration of(const Migration& migration) const;
   v1::Drain of(const Drain& drain) const;
 
+  static v1::Host::State state_of(const Host& host);
   v1::Vm::State state_of(const Vm& vm) const;
   // Of an unfinished drain, by what this controller has heard. What the API shows is from the ProgressBoard.
   double count_percent_done(const Drain& drain) const;

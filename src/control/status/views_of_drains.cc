@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "control/hosts/unrecorded.h"
+#include "control/migrations/schedule.h"
 #include "control/status/drain_forecast.h"
 #include "control/status/drain_rules.h"
 #include "control/status/feasibility.h"
@@ -126,6 +127,10 @@ struct Views::Census {
   const Vm* not_found = nullptr;
   const Vm* deleting = nullptr;
   const Vm* queued = nullptr;
+  const Vm* without_room = nullptr;
+  // The soonest of those that wait for their notice or their window.
+  const Vm* not_due = nullptr;
+  Duration due_in{};
   // The sum over the migrations that are under way.
   double percent_moving = 0;
 };
@@ -161,8 +166,14 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
       census.percent_moving += report.percent_done;
     } else if (const v1::Failure* failure = standing_of(*vm, drain, fleet_, placement_).blocked_by) {
       add_blocker(view, vm->name, host, *failure);
+      if (awaits_room(drain, *failure)) census.without_room = vm;
     } else {
-      census.queued = vm;
+      const Duration wait = wait_for_schedule(*vm, drain, context_);
+      if (wait == 0s) census.queued = vm;
+      if (wait > 0s && (!census.not_due || wait < census.due_in)) {
+        census.not_due = vm;
+        census.due_in = wait;
+      }
       ++work.queued;
       work.left += vm->size;
     }
@@ -205,6 +216,10 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
   if (census.not_found) return fmt::format("VM {}: {}", census.not_found->name, wait_after_restore(*census.not_found));
   if (census.deleting && view.vms_moving() == 0 && !census.queued) {
     return fmt::format("waiting for host {} to end VM {}", census.deleting->owner->name, census.deleting->name);
+  }
+  if (view.vms_moving() == 0 && !census.queued) {
+    if (census.not_due) return "waiting: " + describe_wait(*census.not_due, census.due_in, context_);
+    if (census.without_room) return fmt::format("waiting for room for VM {}", census.without_room->name);
   }
   if (view.vms_moving() > 0 || view.vms_moved() + view.vms_blocked() == view.vms_total()) return "";
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {
@@ -254,6 +269,7 @@ const v1::Drain& Views::recount(const Drain& drain) const {
       (100.0 * census.view.vms_moved() + census.percent_moving) / std::max(census.view.vms_total(), 1U);
   census.view.set_percent_done(std::clamp(percent, fleet_.percent_done(drain.name), kMostPercentUnfinished));
   census.forecast.write_to(census.view);
+  if (census.not_due || census.without_room) census.view.clear_seconds_left();
   shorten(census.view);
   census.view.set_waiting_for(wait_of(drain, census));
   shown = {std::move(census.view), drain.revision, context_.now() + kFreshForEachHost * std::ssize(drain.hosts)};

@@ -1,12 +1,27 @@
 // Moves the timer as seldom as it can.
 #include "host/daemon/asio_clock.h"
 
+#include <fcntl.h>
+
+#include <array>
 #include <boost/asio/post.hpp>
+#include <cstring>
 
 namespace baton::host {
 
 AsioClock::AsioClock(boost::asio::io_context& io, std::function<void()> on_wake)
-    : io_(io), on_wake_(std::move(on_wake)), timer_(io) {}
+    : io_(io), on_wake_(std::move(on_wake)), timer_(io) {
+  if (set_haste(Haste::kInPause)) statistics_ = Descriptor{::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)};
+  set_haste(Haste::kShortTurns);
+}
+
+// The second figure is the time spent on a run queue, in nanoseconds.
+Duration AsioClock::time_behind_ordinary_work() {
+  std::array<char, 96> text{};
+  if (!statistics_ || ::pread(statistics_.get(), text.data(), text.size() - 1, 0) <= 0) return {};
+  const char* second = std::strchr(text.data(), ' ');
+  return Duration{second ? std::strtoll(second, nullptr, 10) : 0};
+}
 
 void AsioClock::wake_at(Time time) {
   wanted_ = time;

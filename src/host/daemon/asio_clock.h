@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
 
+#include "base/descriptor.h"
 #include "base/lifetime.h"
 #include "base/scheduling.h"
 #include "host/ports.h"
@@ -18,6 +19,7 @@ class AsioClock final : public Clock {
   Time now() const override { return Time::clock::now(); }
   void wake_at(Time time) override;
   void hurry(bool on) override { set_haste(on ? Haste::kInPause : Haste::kShortTurns); }
+  Duration time_behind_ordinary_work() override;
 
  private:
   void schedule();
@@ -31,6 +33,8 @@ class AsioClock final : public Clock {
   // ever moves earlier, and is set again if it rings too soon.
   Time rings_at_ = kNever;
   bool posted_ = false;
+  // The calling thread's scheduler statistics. Not open if real-time priority is refused.
+  Descriptor statistics_;
   Lifetime lifetime_;
 };
 

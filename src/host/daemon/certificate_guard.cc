@@ -18,27 +18,28 @@ CertificateGuard::CertificateGuard(const std::filesystem::path& certificates, co
   trust_->set_revoked(absl::StrSplit(revoked_, '\n', absl::SkipEmpty()));
 }
 
-std::shared_ptr<grpc::ChannelCredentials> CertificateGuard::credentials() {
+std::shared_ptr<grpc::ChannelCredentials> CertificateGuard::credentials(Ends& ends) {
   if (!trust_) return grpc::InsecureChannelCredentials();
   trust_->refresh();
   const auto own = trust_->own();
-  own_serial_ = own->certificate.serial;
+  ends.own_serial = own->certificate.serial;
   return security::credentials_for_controller(own->files, trust_);
 }
 
-std::string CertificateGuard::inspect(const std::string& certificate, const cluster::ControllerMessage& message) {
+std::string CertificateGuard::inspect(Ends& ends, const std::string& certificate,
+                                      const cluster::ControllerMessage& message) {
   if (!trust_) return "";
   // Hosts then reconnect one by one as their files are replaced, and not all at once when the old authority goes.
   const auto own = trust_->own();
-  if (own->certificate.serial != own_serial_ && own->certificate.expires_at > std::chrono::system_clock::now()) {
+  if (own->certificate.serial != ends.own_serial && own->certificate.expires_at > std::chrono::system_clock::now()) {
     return "this host has a new certificate";
   }
-  if (!controller_ || controller_->pem != certificate) controller_ = trust_->track(certificate);
-  if (!controller_) return "the controller's certificate names no role";
-  std::string objection = trust_->objection_to(*controller_);
+  if (!ends.controller || ends.controller->pem != certificate) ends.controller = trust_->track(certificate);
+  if (!ends.controller) return "the controller's certificate names no role";
+  std::string objection = trust_->objection_to(*ends.controller);
   if (!objection.empty() || !message.has_revoked()) return objection;
   on_revoked(message.revoked());
-  return trust_->objection_to(*controller_);
+  return trust_->objection_to(*ends.controller);
 }
 
 void CertificateGuard::on_revoked(const cluster::Revoked& revoked) {

@@ -12,6 +12,12 @@ namespace baton::host {
 
 class CertificateGuard {
  public:
+  // The certificates at the two ends of a port's present stream.
+  struct Ends {
+    std::string own_serial;
+    std::shared_ptr<const security::PeerCertificate> controller;
+  };
+
   // With no `certificates` there is no TLS. Revocations are kept in `run_dir`, so that an agent that restarts does
   // not believe a revoked controller. Throws std::runtime_error if the certificates are unusable.
   CertificateGuard(const std::filesystem::path& certificates, const std::filesystem::path& run_dir);
@@ -20,9 +26,9 @@ class CertificateGuard {
   security::Trust* trust() { return trust_.get(); }
 
   // For a new stream.
-  std::shared_ptr<grpc::ChannelCredentials> credentials();
+  std::shared_ptr<grpc::ChannelCredentials> credentials(Ends& ends);
   // See GrpcControllers::Inspector.
-  std::string inspect(const std::string& certificate, const cluster::ControllerMessage& message);
+  std::string inspect(Ends& ends, const std::string& certificate, const cluster::ControllerMessage& message);
 
  private:
   void on_revoked(const cluster::Revoked& revoked);
@@ -31,9 +37,6 @@ class CertificateGuard {
   std::shared_ptr<security::Trust> trust_;
   // One name a line, as in the file.
   std::string revoked_;
-  // The two ends of the present stream.
-  std::string own_serial_;
-  std::shared_ptr<const security::PeerCertificate> controller_;
 };
 
 }  // namespace baton::host

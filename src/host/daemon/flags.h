@@ -6,6 +6,7 @@
 #include <map>
 #include <string>
 
+#include "host/daemon/real_guests/offer.h"
 #include "host/options.h"
 #include "hypervisor/client/process_hypervisor.h"
 #include "security/flags.h"
@@ -18,6 +19,7 @@ struct Settings {
   transport::TcpOptions peers;
   hypervisor::ProcessOptions hypervisor;
   std::filesystem::path storage_dir;
+  RealGuests real_guests;
   std::filesystem::path test_points;
   // Where proc/ and sys/ describe the machine.
   std::filesystem::path machine_root = "/";

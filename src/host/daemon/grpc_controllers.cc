@@ -45,6 +45,18 @@ GrpcPoller::~GrpcPoller() {
   queue_.Shutdown();
 }
 
+void GrpcPoller::dial(std::function<void()> make_call) {
+  const std::scoped_lock lock{mutex_};
+  undialled_.push_back(std::move(make_call));
+  boost::asio::post(dialler_, [this] {
+    std::unique_lock lock{mutex_};
+    const std::function<void()> newest = std::move(undialled_.back());
+    undialled_.pop_back();
+    lock.unlock();
+    newest();
+  });
+}
+
 // One stream. Its reads and writes follow each other on the poller's thread, so a busy agent does not slow them.
 class GrpcControllers::Call : public std::enable_shared_from_this<Call> {
  public:
@@ -164,8 +176,8 @@ void GrpcControllers::connect(const std::string& address, Listener& listener) {
   disconnect();
   call_ = std::make_shared<Call>(io_, listener, inspector_);
   // Making a channel parses certificates for milliseconds, and the agent's thread may have a VM paused.
-  boost::asio::post(poller_.dialler(), [call = call_, address, credentials = credentials_(), &queue = poller_.queue()] {
-    call->start(open_channel(address, credentials), queue);
+  poller_.dial([call = std::weak_ptr{call_}, address, credentials = credentials_(), &queue = poller_.queue()] {
+    if (const auto wanted = call.lock()) wanted->start(open_channel(address, credentials), queue);
   });
 }
 

@@ -8,7 +8,9 @@
 #include <boost/asio/thread_pool.hpp>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <thread>
+#include <vector>
 
 #include "host/ports.h"
 
@@ -26,11 +28,15 @@ class GrpcPoller {
   ~GrpcPoller();
 
   grpc::CompletionQueue& queue() { return queue_; }
-  boost::asio::thread_pool& dialler() { return dialler_; }
+  // Runs it on the thread that makes channels. The newest goes first: when thousands of agents share that thread, each
+  // call would otherwise be made just as its agent gave up on it.
+  void dial(std::function<void()> make_call);
 
  private:
   grpc::CompletionQueue queue_;
   std::jthread thread_;
+  std::mutex mutex_;
+  std::vector<std::function<void()>> undialled_;
   boost::asio::thread_pool dialler_{1};
 };
 

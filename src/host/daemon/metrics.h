@@ -28,6 +28,7 @@ class Metrics final : public Observer {
   void on_note(const Subject& subject, std::string_view event, std::string_view detail) override;
   void on_peer_refused() { peers_refused_.Increment(); }
   void set_expiry(const std::string& of, std::chrono::system_clock::time_point expires_at);
+  void set_lacking(const std::string& feature, bool lacks);
   void update(const Agent::Stats& stats);
 
   bool served() const { return server_ != nullptr; }

@@ -77,10 +77,13 @@ void ProcessHypervisor::launch(const VmName& vm, const std::string& backend) {
   if (program == options_.programs.end()) {
     return track(vm)->refuse("this host has no backend " + backend + "; use a host that has it");
   }
-  track(vm)->launch({.path = program->second,
-                     .arguments = {"--vm", vm.value, "--host", options_.host.value, "--run-dir", options_.run_dir,
-                                   "--data-dir", options_.data_dir, "--history", options_.history},
-                     .own_process_group = true},
+  std::vector<std::string> arguments{"--vm",      vm.value,         "--host",     options_.host.value,
+                                     "--run-dir", options_.run_dir, "--data-dir", options_.data_dir,
+                                     "--history", options_.history};
+  if (const auto flags = options_.flags.find(backend); flags != options_.flags.end()) {
+    arguments.insert(arguments.end(), flags->second.begin(), flags->second.end());
+  }
+  track(vm)->launch({.path = program->second, .arguments = std::move(arguments), .own_process_group = true},
                     [this, vm] { return locks_.lock_for(vm); });
 }
 

@@ -28,6 +28,8 @@ struct ProcessOptions {
   std::filesystem::path data_dir;
   // Empty records nothing.
   std::filesystem::path history;
+  // More flags for a backend's program.
+  std::map<std::string, std::vector<std::string>> flags;
 };
 
 // Use it only on the thread that runs `io`, which it never blocks. The VMs' processes outlive it.

@@ -14,8 +14,11 @@ constexpr Duration kMeasureEvery = 100ms;
 void Reservations::add(const VmName& vm, const v1::VmSpec& spec) {
   Reservation& reservation = reservations_[vm] = {.memory = kPage * page_count(spec)};
   for (const v1::DeviceGroup* device : devices_of(spec)) {
-    reservation.devices.push_back({.size = state_size(*device)});
-    reservation.devices_untouched += state_size(*device);
+    // A real guest's memory comes in its machine's stream.
+    const bool is_memory = device == &machine_stream();
+    const Bytes size = is_memory ? std::exchange(reservation.memory, {}) : state_size(*device);
+    reservation.devices.push_back({.size = size});
+    reservation.devices_untouched += size;
   }
 }
 

@@ -6,6 +6,9 @@
 namespace baton::hypervisor {
 namespace {
 
+// A call deals with about this many words of a bitmap at most: those of 4 GiB, in about 0.2 ms.
+constexpr size_t kWordsACall = 16384;
+
 void append(Run run, peer::Chunk& chunk) {
   const int size = chunk.pages_size();
   if (size > 0 && chunk.pages(size - 2) + chunk.pages(size - 1) == run.first) {
@@ -29,24 +32,19 @@ void drop_first_word(std::deque<Run>& words) {
 
 }  // namespace
 
-SharedDirtyLog::SharedDirtyLog(std::shared_ptr<const SharedLayout> layout) : layout_(std::move(layout)) {
-  const SharedBitmap populated = layout_->populated();
-  round_.reserve(populated.words());
-  uint64_t pages = 0;
-  for (size_t index = 0; index < populated.words(); ++index) {
-    const uint64_t word = round_.emplace_back(populated.word(index));
-    pages += word == ~uint64_t{0} ? kWordBits : std::popcount(word);
-    if (word != 0) add_word(index, to_visit_);
-  }
-  pages_left_ = pages;
+SharedDirtyLog::SharedDirtyLog(std::shared_ptr<const SharedLayout> layout)
+    : layout_(std::move(layout)),
+      populated_{layout_->populated().parts(), layout_->sharing().pages()},
+      round_(layout_->populated().words()) {
+  sweep_on();
 }
 
 Bytes SharedDirtyLog::round_left() const {
-  return kPage * pages_left_;
+  return kPage * (pages_left_ + populated_.pages_left() + dirty_.pages_left());
 }
 
 Bytes SharedDirtyLog::dirtied() const {
-  return layout_ ? kPage * std::max<int64_t>(layout_->dirty_count(), 0) : Bytes{};
+  return layout_ ? kPage * std::max<int64_t>(layout_->dirty_count(), 0) - kPage * dirty_.pages_left() : Bytes{};
 }
 
 void SharedDirtyLog::begin_round() {
@@ -56,13 +54,33 @@ void SharedDirtyLog::begin_round() {
     to_visit_.clear();
     second_pass_.clear();
   }
-  int64_t cleared = 0;
-  layout_->dirty().drain([&](size_t index, uint64_t written) {
-    cleared += std::popcount(written);
-    add(index, written);
-  });
-  layout_->dirty_count() -= cleared;
+  dirty_ = {layout_->dirty().parts(), static_cast<uint64_t>(std::max<int64_t>(layout_->dirty_count(), 0))};
   first_pass_ = true;
+  sweep_on();
+}
+
+// A page that is written before the sweep reaches it goes in this round instead of the next, which does as well.
+void SharedDirtyLog::sweep_on() {
+  const SharedBitmap populated = layout_->populated();
+  const SharedBitmap dirty = layout_->dirty();
+  size_t words = 0;
+  for (; populated_.parts_left > 0 && words < kWordsACall; --populated_.parts_left) {
+    populated.scan(populated.parts() - populated_.parts_left, [&](size_t index, uint64_t pages) {
+      ++words;
+      add(index, pages);
+    });
+    populated_.pages_expected -= std::min(populated_.pages_expected, SharedBitmap::kPartBits);
+  }
+  uint64_t cleared = 0;
+  for (; dirty_.parts_left > 0 && words < kWordsACall; --dirty_.parts_left) {
+    dirty.drain(dirty.parts() - dirty_.parts_left, [&](size_t index, uint64_t written) {
+      ++words;
+      cleared += std::popcount(written);
+      add(index, written);
+    });
+  }
+  layout_->dirty_count() -= static_cast<int64_t>(cleared);
+  dirty_.pages_expected -= std::min(dirty_.pages_expected, cleared);
 }
 
 // A word that is not 0 is always in one of the two lists.
@@ -73,21 +91,28 @@ void SharedDirtyLog::add(size_t index, uint64_t pages) {
 }
 
 void SharedDirtyLog::take(Bytes most, peer::Chunk& chunk) {
+  if (sweeping()) sweep_on();
   uint64_t room = std::max<uint64_t>(most.count() / kPage.count(), 1);
-  while (room > 0 && pages_left_ > 0) {
-    if (to_visit_.empty()) {
+  for (size_t visits = 0; room > 0 && (pages_left_ > 0 || sweeping()); ++visits) {
+    // After a long search, a page that will be sent again costs less than searching on.
+    const bool choosy = visits < kWordsACall;
+    if (!choosy && chunk.bytes() > 0) return;
+    if (!to_visit_.empty()) {
+      room -= take_from_word(room, choosy, chunk);
+    } else if (sweeping()) {
+      sweep_on();
+    } else {
       to_visit_.swap(second_pass_);
       first_pass_ = false;
     }
-    room -= take_from_word(room, chunk);
   }
 }
 
 // Takes one run, or else moves on. Returns how many pages it took.
-uint64_t SharedDirtyLog::take_from_word(uint64_t most_pages, peer::Chunk& chunk) {
+uint64_t SharedDirtyLog::take_from_word(uint64_t most_pages, bool choosy, peer::Chunk& chunk) {
   const size_t index = to_visit_.front().first;
   uint64_t& word = round_[index];
-  const uint64_t written_again = layout_->dirty().word(index);
+  const uint64_t written_again = choosy ? layout_->dirty().word(index) : 0;
   pages_left_ -= std::popcount(word & written_again);
   word &= ~written_again;
   if (word == 0 || (first_pass_ && written_again != 0)) {

@@ -3,18 +3,20 @@
 
 #include <deque>
 #include <memory>
-#include <vector>
 
 #include "hypervisor/hypervisor.h"
 #include "hypervisor/ipc/shared_layout.h"
+#include "hypervisor/ipc/zeroed_words.h"
 
 namespace baton::hypervisor {
 
+// The agent's own thread calls it, so no call takes longer for a larger VM. A round takes a large bitmap in over its
+// first calls of take(), and until then counts an estimate of the rest.
 class SharedDirtyLog final : public DirtyLog {
  public:
   // A log with nothing in it.
   SharedDirtyLog() = default;
-  // Begins the first round.
+  // Begins the first round. Throws std::system_error.
   explicit SharedDirtyLog(std::shared_ptr<const SharedLayout> layout);
 
   Bytes round_left() const override;
@@ -22,12 +24,27 @@ class SharedDirtyLog final : public DirtyLog {
   void begin_round() override;
   void take(Bytes most, peer::Chunk& chunk) override;
 
+  // What takes time to free, so that another thread can. The log must not be used again.
+  ZeroedWords release_memory() { return std::move(round_); }
+
  private:
+  // A bitmap that is being added to the round.
+  struct Sweep {
+    size_t parts_left = 0;
+    uint64_t pages_expected = 0;
+
+    uint64_t pages_left() const { return parts_left == 0 ? 0 : std::max<uint64_t>(pages_expected, 1); }
+  };
+
+  bool sweeping() const { return populated_.parts_left + dirty_.parts_left > 0; }
+  void sweep_on();
   void add(size_t index, uint64_t pages);
-  uint64_t take_from_word(uint64_t most_pages, peer::Chunk& chunk);
+  uint64_t take_from_word(uint64_t most_pages, bool choosy, peer::Chunk& chunk);
 
   std::shared_ptr<const SharedLayout> layout_;
-  std::vector<uint64_t> round_;
+  Sweep populated_;
+  Sweep dirty_;
+  ZeroedWords round_;
   uint64_t pages_left_ = 0;
   // The words of `round_` that this pass has yet to visit, so that no time goes on those that are 0.
   std::deque<Run> to_visit_;

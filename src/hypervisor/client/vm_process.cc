@@ -310,6 +310,7 @@ void VmProcess::share(const vm::Event& event) {
 }
 
 void VmProcess::unshare() {
+  if (state_) asio::post(workers_->cleaner, [doomed = dirty_log_.release_memory()] {});
   dirty_log_ = {};
   state_.reset();
 }

@@ -23,6 +23,8 @@ class Sender {
   virtual bool busy() const = 0;
   // The devices that have owed an answer for too long.
   virtual std::vector<uint32_t> hung() const = 0;
+  // Why the attempt cannot go on, although the guest can; or nothing.
+  virtual std::string trouble() const { return ""; }
   // What the devices have reported since the last call, in order.
   virtual vm::Devices take_statuses() = 0;
   // The time to allow for telling every device one thing; and for a stopped guest to run again.
@@ -94,6 +96,8 @@ class Backend {
   virtual std::optional<journal::Entry> journal_snapshot() { return std::nullopt; }
   virtual void on_appended(const journal::Appended& /*appended*/) {}
   virtual void on_checkpoint(Bytes /*allowance*/) {}
+  // For a real guest.
+  virtual void on_shut_down() {}
 };
 
 }  // namespace baton::handover

@@ -35,6 +35,7 @@ class Handover {
   const Destination* destination() const { return destination_ ? &*destination_ : nullptr; }
   // The attempt that it is sending or receiving, or has given up to; otherwise 0.
   uint64_t attempt() const { return source_ ? source_->open_attempt() : arriving_by_; }
+  const vm::Standing& standing() const { return standing_; }
 
  private:
   void on_first_command(const vm::Command& command);

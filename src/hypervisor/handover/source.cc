@@ -62,7 +62,20 @@ void Source::check_devices() {
   event.mutable_hung();
   event.mutable_faulty_devices()->Assign(hung.begin(), hung.end());
   outbox_.tell(ends_attempt ? attempt_ : 0, std::move(event));
-  if (!ends_attempt) return;
+  if (ends_attempt) abandon_attempt();
+}
+
+void Source::check_backend() {
+  if (!tracking() || given_up()) return;
+  std::string trouble = sender_.trouble();
+  if (trouble.empty()) return;
+  vm::Event event;
+  event.set_failed(std::move(trouble));
+  outbox_.tell(attempt_, std::move(event));
+  abandon_attempt();
+}
+
+void Source::abandon_attempt() {
   // An agent that has said `give_up` listens only for the answer to that.
   if (pause_can_be_undone()) resume();
   end_attempt();
@@ -292,6 +305,7 @@ void Source::on_time() {
   check_saved();
   make_progress();
   check_devices();
+  check_backend();
   if (now() >= throttle_ends_) on_throttle(0);
 }
 

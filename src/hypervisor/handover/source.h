@@ -45,6 +45,8 @@ class Source {
   void carry_out(const vm::Command& command);
   void make_progress();
   void check_devices();
+  void check_backend();
+  void abandon_attempt();
 
   void on_begin_precopy(uint64_t attempt, const vm::BeginPrecopy& begin);
   void start_streams();

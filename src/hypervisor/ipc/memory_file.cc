@@ -5,6 +5,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <thread>
 
@@ -15,7 +17,7 @@ namespace baton::hypervisor {
 namespace {
 
 constexpr uint64_t kSmallPage = (4_KiB).count();
-constexpr uint64_t kHugePage = (2_MiB).count();
+constexpr uint64_t kHuge = MemoryFile::kHugePage.count();
 // MADV_COLLAPSE, which Linux has had since 6.1 and Debian 12's C library does not name.
 constexpr int kCollapse = 25;
 
@@ -26,16 +28,13 @@ constexpr uint64_t round_up(uint64_t value, uint64_t multiple) {
   return (value + multiple - 1) / multiple * multiple;
 }
 
-// Most systems refuse huge pages to shared memory when it faults, yet grant them when asked to collapse a range.
-// A failure here is harmless: the pages are then allocated one by one.
-void allocate_huge(std::byte* unit) {
-  // An empty range cannot be collapsed.
-  for (uint64_t at = 0; at < MemoryFile::kUnit.count(); at += kHugePage) {
-    ::madvise(unit + at, kSmallPage, MADV_POPULATE_WRITE);
-  }
-  if (::madvise(unit, MemoryFile::kUnit.count(), kCollapse) != 0) {
-    ::madvise(unit, MemoryFile::kUnit.count(), MADV_POPULATE_WRITE);
-  }
+// Collapsing pages that are in use copies each, and interrupts every processor that may have it mapped. That is slower
+// than landing them, so a destination whose allocation once fell behind would never catch up.
+bool is_in_use(std::byte* unit, uint64_t length) {
+  constexpr int kFewPages = 64;
+  std::array<unsigned char, MemoryFile::kUnit.count() / kSmallPage> pages{};
+  ::mincore(unit, length, pages.data());
+  return std::ranges::count_if(pages, [](unsigned char page) { return (page & 1) != 0; }) > kFewPages;
 }
 
 }  // namespace
@@ -68,21 +67,25 @@ Bytes MemoryFile::allocated() const {
   return ::fstat(fd(), &status) == 0 ? Bytes{S_BLKSIZE} * static_cast<uint64_t>(status.st_blocks) : Bytes{};
 }
 
+// An agent maps the files of VMs that an earlier version started, so these two must give what they always have.
+uint64_t MemoryFile::claims_offset() const {
+  return size_ < 256_MiB ? size_.count() : round_up(size_.count(), kUnit.count());
+}
+
 uint64_t MemoryFile::file_size() const {
-  if (!large()) return round_up(size_.count() + 1, kSmallPage);
-  const uint64_t body = round_up(size_.count(), kUnit.count());
-  return body + round_up(body / kUnit.count(), kSmallPage);
+  const uint64_t units = round_up(size_.count(), kUnit.count()) / kUnit.count();
+  return round_up(claims_offset() + std::max<uint64_t>(units, 1), kSmallPage);
 }
 
 // A huge page can be mapped only at an address that is aligned as its place in the file is.
 void MemoryFile::map() {
-  const uint64_t slack = large() ? kHugePage : 0;
+  const uint64_t slack = size_.count() >= kHuge ? kHuge : 0;
   void* const room = ::mmap(nullptr, file_size() + slack, PROT_READ | PROT_WRITE, MAP_SHARED, fd(), 0);
   if (room == MAP_FAILED) throw_system_error("cannot map " + to_string(size_) + " of memory");
   base_ = static_cast<std::byte*>(room);
-  if (!large()) return;
+  if (slack == 0) return;
 
-  const uint64_t before = -reinterpret_cast<uintptr_t>(room) % kHugePage;
+  const uint64_t before = -reinterpret_cast<uintptr_t>(room) % kHuge;
   if (::mmap(base_ + before, file_size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, fd(), 0) == MAP_FAILED) {
     const int code = errno;
     ::munmap(room, file_size() + slack);
@@ -120,12 +123,29 @@ void MemoryFile::allocate(uint64_t offset, uint64_t length) const {
 
 bool MemoryFile::try_allocate_unit(uint64_t unit) const {
   BATON_CHECK(large() && kUnit * unit < size_);
-  std::atomic_ref claim(reinterpret_cast<Claim*>(base_ + round_up(size_.count(), kUnit.count()))[unit]);
+  std::atomic_ref claim(reinterpret_cast<Claim*>(base_ + claims_offset())[unit]);
   Claim seen = claim.load();
   if (seen != Claim::kFree || !claim.compare_exchange_strong(seen, Claim::kTaken)) return seen == Claim::kReady;
-  allocate_huge(base_ + unit * kUnit.count());
+  const uint64_t offset = unit * kUnit.count();
+  const uint64_t length = std::min(kUnit.count(), claims_offset() - offset);
+  if (!is_in_use(base_ + offset, length)) {
+    allocate_huge_pages(offset, length);
+    allocate_pages(offset + length - length % kHuge, length % kHuge);
+  }
   claim = Claim::kReady;
   return true;
+}
+
+// Most systems refuse huge pages to shared memory when it faults, yet grant them when asked to collapse a range.
+// A failure here is harmless: the pages are then allocated one by one.
+void MemoryFile::allocate_huge_pages(uint64_t offset, uint64_t length) const {
+  BATON_CHECK(offset + length <= file_size());
+  const uint64_t begin = round_up(offset, kHuge);
+  const uint64_t end = (offset + length) / kHuge * kHuge;
+  if (begin >= end) return;
+  // An empty range cannot be collapsed.
+  for (uint64_t at = begin; at < end; at += kHuge) ::madvise(base_ + at, kSmallPage, MADV_POPULATE_WRITE);
+  if (::madvise(base_ + begin, end - begin, kCollapse) != 0) ::madvise(base_ + begin, end - begin, MADV_POPULATE_WRITE);
 }
 
 void MemoryFile::release(uint64_t offset, uint64_t length) const {

@@ -14,6 +14,7 @@ class MemoryFile {
  public:
   // A large file is allocated in units of this size, each by whichever thread of whichever process needs it first.
   static constexpr Bytes kUnit = 8_MiB;
+  static constexpr Bytes kHugePage = 2_MiB;
 
   // Both throw std::system_error.
   MemoryFile(const char* name, Bytes size);
@@ -26,7 +27,7 @@ class MemoryFile {
   Bytes size() const { return size_; }
   // How much of it has been touched.
   Bytes allocated() const;
-  bool large() const { return size_ >= 256_MiB; }
+  bool large() const { return size_ >= 32_MiB; }
   std::span<std::byte> bytes(uint64_t offset, uint64_t length) const;
   std::span<uint64_t> words(uint64_t offset, uint64_t count) const;
 
@@ -34,14 +35,18 @@ class MemoryFile {
   void allocate(uint64_t offset, uint64_t length) const;
   // The same, but no more than the range itself, and without waiting for any other thread.
   void allocate_pages(uint64_t offset, uint64_t length) const;
-  // Allocates one unit of a large file, unless another thread has begun to. Returns whether it is now ready.
+  // Allocates one unit of a large file, unless another thread has begun to, or it is already being filled with small
+  // pages. Returns whether it is now ready.
   bool try_allocate_unit(uint64_t unit) const;
+  // Allocates the huge pages that lie wholly within a range, in a file of any size. It may wait for other processors.
+  void allocate_huge_pages(uint64_t offset, uint64_t length) const;
   // Returns a range of whole pages to the system. It reads as zeros again.
   void release(uint64_t offset, uint64_t length) const;
   // Copies a range out, without allocating the parts that were never touched.
   void read(uint64_t offset, std::span<std::byte> into) const;
 
  private:
+  uint64_t claims_offset() const;
   uint64_t file_size() const;
   void map();
 

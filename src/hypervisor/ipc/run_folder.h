@@ -13,6 +13,7 @@ namespace baton::hypervisor {
 
 inline constexpr const char* kAgentSocket = "agent.sock";
 inline constexpr const char* kGuestSocket = "guest.sock";
+inline constexpr const char* kConsoleSocket = "console.sock";
 
 // Makes a folder that only its owner can enter, and any parents. Throws std::system_error.
 void make_private_folder(const std::filesystem::path& path);

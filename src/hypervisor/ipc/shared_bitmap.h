@@ -78,16 +78,24 @@ class SharedBitmap {
     return fresh;
   }
 
+  // Each part has the bits of kPartBits pages, and can be drained or scanned by itself.
+  static constexpr uint64_t kPartBits = kWordBits * kWordBits * kWordBits;
+  size_t parts() const { return top_.size(); }
+
   // Clears each word that is not 0, in ascending order, and calls visit(its index, what it held).
   template <typename Visit>
   void drain(Visit visit) const {
-    for (size_t top = 0; top < top_.size(); ++top) {
-      take_bits(top_, top, [&](size_t summary) {
-        take_bits(summary_, summary, [&](size_t index) {
-          if (const uint64_t held = take(words_[index]); held != 0) visit(index, held);
-        });
-      });
-    }
+    for (size_t part = 0; part < parts(); ++part) drain(part, visit);
+  }
+  template <typename Visit>
+  void drain(size_t part, Visit visit) const {
+    walk(part, take, visit);
+  }
+  // The same, but it clears nothing.
+  template <typename Visit>
+  void scan(size_t part, Visit visit) const {
+    walk(
+        part, [](uint64_t& word) { return std::atomic_ref(word).load(); }, visit);
   }
 
   // Reads every word, so that it also clears what a process that died in drain() has left without a summary.
@@ -106,9 +114,17 @@ class SharedBitmap {
   }
 
   template <typename Visit>
-  static void take_bits(std::span<uint64_t> level, size_t index, Visit visit) {
-    for (uint64_t bits = take(level[index]); bits != 0; bits &= bits - 1)
-      visit(index * kWordBits + std::countr_zero(bits));
+  static void for_each_bit(size_t index, uint64_t bits, Visit visit) {
+    for (; bits != 0; bits &= bits - 1) visit(index * kWordBits + std::countr_zero(bits));
+  }
+
+  template <typename Read, typename Visit>
+  void walk(size_t part, Read read, Visit visit) const {
+    for_each_bit(part, read(top_[part]), [&](size_t summary) {
+      for_each_bit(summary, read(summary_[summary]), [&](size_t index) {
+        if (const uint64_t held = read(words_[index]); held != 0) visit(index, held);
+      });
+    });
   }
 
   std::span<uint64_t> words_;

@@ -51,6 +51,14 @@ std::span<std::byte> SharedLayout::window(size_t device) const {
   return file_.bytes(window_offsets_.at(device), window_offsets_.at(device + 1) - window_offsets_[device]);
 }
 
+// A huge page that two windows share is left to the first of them.
+void SharedLayout::allocate_window(size_t device) const {
+  const uint64_t begin = window_offsets_.at(device);
+  const uint64_t end = window_offsets_.at(device + 1);
+  if (Bytes{end - begin} < MemoryFile::kHugePage * 2) return;
+  file_.allocate_huge_pages(begin, std::min(end + MemoryFile::kHugePage.count() - 1, window_offsets_.back()) - begin);
+}
+
 void SharedLayout::release_windows() const {
   file_.release(window_offsets_.front(), window_offsets_.back() - window_offsets_.front());
 }

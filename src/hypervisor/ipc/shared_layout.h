@@ -32,6 +32,8 @@ class SharedLayout {
   std::atomic_ref<int64_t> dirty_count() const;
 
   std::span<std::byte> window(size_t device) const;
+  // Readies a large window that is about to be used. A small one is allocated as it fills.
+  void allocate_window(size_t device) const;
   void release_windows() const;
 
  private:

@@ -80,6 +80,7 @@ bool Convergence::advance(const Situation& situation, bool armed, bool may_pause
   const bool ready = converged && (!heavy || short_anyway || reservation_is_ready(situation, demand.hold));
 
   watch_for_stall(situation, converged);
+  watch_for_livelock(situation, demand, actions);
   if (!too_far_for_any_pause(situation)) {
     too_far_since_.reset();
   } else if (!too_far_since_) {
@@ -132,6 +133,26 @@ bool Convergence::stalled(const Situation& situation) const {
   if (!stuck || awaits_arming()) return false;
   const bool hope = calming_.promising() || may_just_make_it(situation);
   return (gaps_.have_ceased(situation) && detector_.churning() && !hope) || rounds_.out_of_remedies(situation);
+}
+
+// A storm may yet pass, so the verdict waits for half time. With a long deadline, an operator should hear of it long
+// before that, and other VMs should go first meanwhile. It has its usual share again in time to be judged fairly.
+void Convergence::watch_for_livelock(const Situation& situation, Demand& demand, Actions& actions) {
+  constexpr Duration kWorthAWord = 20s;
+  constexpr Duration kTimeToJudge = 1min;
+  const Duration patience = std::max(kWorthAWord, 3 * situation.devices.longest_regrowth_load());
+  const bool devices = detector_.churning() && gaps_.time_without(situation.now) >= patience && !calming_.promising();
+  const bool guest = rounds_.link_is_no_remedy() && !situation.fits();
+  const bool likely = detector_.stagnant() >= kWorthAWord && (devices || guest);
+  if (!std::exchange(livelock_is_likely_, likely) && likely) {
+    actions.note("livelock_likely", explain_stall(situation).failure().detail());
+  }
+  const Duration to_judge = std::max(kTimeToJudge, situation.limits.deadline / 8);
+  if (likely && situation.age + to_judge < situation.half_time()) {
+    demand.urgency = Urgency::kFlooding;
+  } else if (demand.urgency == Urgency::kFlooding) {
+    demand.urgency = Urgency::kLaterRound;
+  }
 }
 
 // The VM's process is told when the allowance or the deadline runs out, so neither depends on this agent running then.

@@ -45,6 +45,7 @@ class Convergence {
   bool reservation_is_ready(const Situation& situation, Hold hold) const;
   void watch_for_stall(const Situation& situation, bool converged);
   bool stalled(const Situation& situation) const;
+  void watch_for_livelock(const Situation& situation, Demand& demand, Actions& actions);
   void set_throttle(const Situation& situation, uint32_t percent, Actions& actions);
   cluster::Ending explain_pause_budget(const Situation& situation) const;
   cluster::Ending explain_deadline(const Situation& situation) const;
@@ -57,6 +58,7 @@ class Convergence {
   Gaps gaps_;
   StallDetector detector_;
   bool first_round_out_ = false;
+  bool livelock_is_likely_ = false;
   Time link_idle_since_{};
   std::optional<Time> too_far_since_;
   std::optional<Time> awaits_arming_since_;

@@ -12,15 +12,14 @@ namespace {
 bool is_starved(const Situation& situation) {
   const Flow& flow = situation.flow;
   if (flow.constraint == Constraint::kNothing || !flow.host_rate.known()) return false;
-  if (!(flow.has_work || flow.held_back) || situation.fits()) return false;
+  if (!(flow.has_work || flow.held_back) || (flow.round > 1 && situation.fits())) return false;
   return situation.age + flow.host_rate.time_for(situation.copyable()) > Convergence::last_moment(situation.limits);
 }
 
-// A round trip also varies when either host is late to run, so it does not prove that there is other traffic.
 std::string_view cause_of(Constraint constraint) {
   if (constraint == Constraint::kCap) return "an operator's cap";
   if (constraint == Constraint::kNetwork) return "the network or a lack of CPU";
-  return "something that makes the idle round trip vary (other traffic, or a lack of CPU)";
+  return "the network, which other traffic from that host shares,";
 }
 
 std::string_view remedy_for(Constraint constraint) {
@@ -169,6 +168,10 @@ std::string Convergence::obstacle(const Situation& situation) const {
   }
   if ((situation.flow.read_is_overdue && !situation.flow.has_work) || rounds_.query_wait(situation.now) > 1s) {
     return fmt::format("the VM's process on the source has yet to answer, with {} left", left);
+  }
+  if (livelock_is_likely_) {
+    return fmt::format("it is probably livelocked, with no progress for {}: {}", to_string(detector_.stagnant()),
+                       explain_stall(situation).failure().detail());
   }
   if (is_starved(situation)) return describe_starvation(situation);
   if (situation.flow.held_back) {

@@ -30,6 +30,7 @@ class Gaps {
   bool open() const { return open_; }
   // One closed before the pause, a while ago. The next must be aimed for, and not only waited for.
   bool missed_one() const { return missed_one_; }
+  Duration time_without(Time now) const { return now - last_at_; }
   // There has been none for long, and for longer than between any two so far.
   bool have_ceased(const Situation& situation) const {
     // An attempt that began late is owed nearly as long a look as one that began on time.

@@ -168,8 +168,11 @@ bool Rounds::wants_round(const Situation& situation) const {
 
   // The budget is a ceiling. Go on while the rest is a real part of the pause, and a round still shrinks it.
   const Duration transfer = situation.time_to_send(situation.copyable());
-  if (transfer <= std::max<Duration>(situation.flow.round_trip / 2, 500us) && !situation.load_is_the_limit())
-    return false;
+  // If the throttle ran out meanwhile, the guest would undo all the rounds so far.
+  if (throttle_ > 0 && situation.limits.allowance_for_throttling() - situation.guest_lost < 3 * transfer) return false;
+  // A round trip may be long only because a host is late, which the pause's priority will cure.
+  const Duration trip = std::min(situation.flow.round_trip, situation.flow.distance + situation.brief_load());
+  if (transfer <= std::max<Duration>(trip / 2, 500us) && !situation.load_is_the_limit()) return false;
   if (situation.copyable() <= situation.devices.stop_copy() / 8) return false;
   if (!shrinking_ && situation.copyable() < left_after_round_ * 2) return false;
   return situation.devices.waiting().empty() || situation.now - landed_at_ >= std::max(kUpkeep, 3 * last_round_took_);

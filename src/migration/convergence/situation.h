@@ -43,6 +43,8 @@ struct Situation {
   bool answered = false;
   // Of whichever host is worse, as far as is known. See HostFacts::lateness.
   Duration lateness{};
+  // In the whole migration so far.
+  Duration guest_lost{};
 
   // What another round would send, and all that a pause begun now would.
   Bytes copyable() const { return flow.memory_left + devices.copyable(); }
@@ -59,8 +61,7 @@ struct Situation {
   // The last bytes and the grant each travel one way, and `prepared` the other. A queue may lie all on the way
   // out, and so be met twice. Devices load their state while the rest is still being sent.
   Duration predict_pause(Duration transfer, Duration load) const {
-    const Duration padding = transfer > limits.pause_budget / 4 ? flow.reserved_queue : Duration::zero();
-    return padding + std::max(transfer, load) + messaging_time() + devices.stop_time() + devices.resume_time();
+    return std::max(transfer, load) + messaging_time() + devices.stop_time() + devices.resume_time();
   }
   Duration messaging_time() const { return 2 * flow.round_trip - flow.distance / 2 + kWakeUps; }
   Duration stop_and_resume() const { return devices.stop_time() + devices.resume_time() + kWakeUps; }

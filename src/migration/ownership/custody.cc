@@ -1,6 +1,7 @@
 // How custody takes in events and talks to the store. custody_rules.cc decides what follows from them.
 #include "migration/ownership/custody.h"
 
+#include "hypervisor/backends.h"
 #include "migration/ending.h"
 #include "migration/ownership/generations.h"
 #include "migration/ownership/record.h"
@@ -101,6 +102,12 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
   }
   if (event.has_described() && unrecorded_) description_ = event.described();
   if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
+  if (event.has_never_ran()) never_ran_ = event.attempt();
+  if (event.has_powered_off()) {
+    powered_off_epoch_ = event.powered_off().epoch();
+    actions.note("guest_powered_off");
+    return kill({}, actions);
+  }
   if (event.has_renounced()) renounced_ = std::max(renounced_, event.attempt());
   journal_.on_vm_event(event);
   if (event.has_hung() && !event.faulty_devices().empty()) {
@@ -128,6 +135,7 @@ void Custody::on_found(Time now, const vm::Standing& standing, Actions& actions)
   // Its channel closed, so whatever it was told and has not answered must be said again.
   actions.note(standing.gave_up_to() ? "redialled_given_up" : "redialled");
   renouncing_ = reinstated_ = 0;
+  shutting_down_epoch_ = 0;
   if (source_) source_->on_redialled(now, standing, actions);
 }
 
@@ -204,7 +212,10 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
       destination_->drop_for_storage(claim_.obstacle().why(), actions);
     due = destination_->advance(now, actions);
     if (destination_->ending()) kill({}, actions);
+    // Only the death of its process ends a destination that holds the grant, and on_vm_exit deals with that.
+    const bool never_granted = destination_->ending().has_value();
     if (destination_->ending() || (!open && process_ == Process::kHeld)) end_attempt(actions);
+    if (never_granted && ending_ && hypervisor::is_real_guest(record().spec())) ending_->set_never_granted(true);
   }
 
   const bool settled = !has_process() || (process_ == Process::kHeld && standing_.gave_up_to() == 0);
@@ -232,7 +243,8 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   Change change;
   change.set_kind(kind);
   change.set_attempt(attempt);
-  if (kind == Change::REMOVE || kind == Change::STOPPED) change.set_epoch(record().epoch());
+  if (kind == Change::REMOVE || kind == Change::STOPPED || kind == Change::POWERED_OFF)
+    change.set_epoch(record().epoch());
   if (kind == Change::CLAIM) journal_.on_claim(change);
   if (kind == Change::CLAIM && destination_) {
     change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));
@@ -251,6 +263,7 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
     change.mutable_ending()->MergeFrom(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
                                                      "host " + host_.name.value + " restarted during the attempt"));
   }
+  if (kind == Change::REFUSE && attempt == never_ran_) change.mutable_ending()->set_never_granted(true);
   return change;
 }
 

@@ -89,6 +89,7 @@ class Custody {
   Wish leave_unrecorded(Actions& actions);
   void take_off_list();
   Wish as_owner(Time now, Actions& actions);
+  void follow_power(Actions& actions);
   Wish release(Actions& actions);
   Wish report_start() const;
   Wish report_failed_start() const;
@@ -152,6 +153,11 @@ class Custody {
   // The epoch of the last process that this agent started in vain.
   uint64_t failed_epoch_ = 0;
   std::string trouble_;
+  // The epoch of a process whose guest switched itself off; and of the one that has been asked to.
+  uint64_t powered_off_epoch_ = 0;
+  uint64_t shutting_down_epoch_ = 0;
+  // The attempt whose copy here has said that it never ran, until another begins.
+  uint64_t never_ran_ = 0;
 
   // The newest attempt that this agent has taken part in. It takes part in each only once.
   uint64_t joined_ = 0;

@@ -2,6 +2,7 @@
 #include "hypervisor/backends.h"
 #include "migration/ending.h"
 #include "migration/ownership/custody.h"
+#include "migration/ownership/record.h"
 
 namespace baton::migration {
 
@@ -61,6 +62,7 @@ bool Custody::awaits_claim(const Change& change) const {
     case Change::CLOSE:
     case Change::RELEASE:
     case Change::START_FAILED:
+    case Change::POWERED_OFF:
       return !claim_.settled();
     // Its registration is what shows that the processes of the host's earlier runs have ended.
     case Change::REFUSE:
@@ -99,6 +101,11 @@ void Custody::resume_once_claimed(Time now, Actions& actions) {
     return kill({}, actions);
   }
   const uint64_t gave_up_to = standing_.gave_up_to();
+  // A real guest writes to its disks as soon as it runs, which is before its host has claimed it.
+  if (hypervisor::is_real_guest(record().spec()) && may_have_run_elsewhere(record(), gave_up_to)) {
+    actions.note("stale_copy_dropped", "the destination may have run the guest before it died, so the guest restarts");
+    return kill({}, actions);
+  }
   if (!claim_.holds_alone() || std::exchange(reinstated_, gave_up_to) == gave_up_to) return;
   if (found_pause_.attempt == gave_up_to) found_pause_.length = now - found_pause_.began;
   actions.note("reinstated");

@@ -41,6 +41,7 @@ Custody::Wish Custody::reconcile(Time now, Actions& actions) {
   // A process that was adopted may turn out to be another VM of the same name.
   const bool started_here = newest_epoch_started_ != 0;
   if (process_ == Process::kSilent && started_here && record().deleting()) kill("the VM is being deleted", actions);
+  if (process_ == Process::kSilent && started_here && record().power() == cluster::VmRecord::OFF) follow_power(actions);
   return std::nullopt;
 }
 
@@ -65,6 +66,10 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
     if (record().has_attempt()) return change(Change::ASK, attempt.number());
     if (record().deleting() && !std::exchange(checkpoints_deleted_, true)) actions.add(action::Forget{});
     if (record().deleting()) return may_remove(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
+    if (is_powered_off(record())) return std::nullopt;
+    if (record().power() != cluster::VmRecord::ON ||
+        (powered_off_epoch_ != 0 && powered_off_epoch_ == record().epoch()))
+      return change(Change::POWERED_OFF, 0);
     if (Wish report = report_failed_start()) return report;
     if (now < no_start_before_) return std::nullopt;
     if (view_.start_held()) return change(Change::STOPPED, 0);
@@ -104,6 +109,7 @@ Custody::Wish Custody::receive(Actions& actions) {
 
   joined_ = attempt.number();
   ending_ = reason_to_refuse(host_, record().spec());
+  never_ran_ = 0;
   if (ending_) {
     actions.note("turned_away", ending_->failure().detail());
     return change(Change::REFUSE, attempt.number());
@@ -176,6 +182,9 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
     resume_once_claimed(now, actions);
     return std::nullopt;
   }
+  // To an attempt, a cut of the power is the same as a crash.
+  follow_power(actions);
+  if (process_ == Process::kDying) return std::nullopt;
   if (source_) return source_->wants_arm() ? Wish{change(Change::ARM, source_->attempt().value)} : std::nullopt;
   if (!record().has_attempt()) {
     if (record().deleting()) kill("the VM is being deleted", actions);
@@ -195,6 +204,12 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
   actions.add(action::Began{source_->attempt(), attempt.migration(), true, HostName{attempt.destination()}});
   actions.add(action::Entered{v1::PHASE_SETUP});
   return std::nullopt;
+}
+
+void Custody::follow_power(Actions& actions) {
+  if (record().power() == cluster::VmRecord::OFF) kill("an operator cut the VM's power", actions);
+  if (record().power() != cluster::VmRecord::SHUT_DOWN) return;
+  if (std::exchange(shutting_down_epoch_, record().epoch()) != record().epoch()) actions.to_vm({}).mutable_shut_down();
 }
 
 // Promise 4: a host says that it is clean only once the process is gone, or has put the attempt behind it.

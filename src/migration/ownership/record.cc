@@ -128,7 +128,7 @@ bool release(VmRecord& record, const HostName& host, const Change& change) {
 bool recover(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
   // Rule 6: an open attempt is settled first, since its destination may be running the VM.
   if (!host.is(record.owner()) || record.has_attempt() || record.deleting()) return false;
-  if (record.epoch() != change.epoch()) return false;
+  if (record.epoch() != change.epoch() || record.power() != VmRecord::ON) return false;
   raise_epoch(record, host, run);
   record.clear_newly_placed();
   record.clear_doubted_after();
@@ -169,6 +169,16 @@ bool start_failed(VmRecord& record, const HostName& host, RunNumber run, const C
   return true;
 }
 
+// Its next process is a boot that an operator asked for, and no restart.
+bool powered_off(VmRecord& record, const HostName& host, const Change& change) {
+  if (!host.is(record.owner()) || record.has_attempt() || record.epoch() != change.epoch()) return false;
+  raise_epoch(record, host, RunNumber{});
+  record.set_first_epoch(record.epoch());
+  record.set_power(VmRecord::OFF);
+  record.clear_start_failures();
+  return true;
+}
+
 // The record then takes no slot on a host that holds nothing, and does not keep it from being rebooted.
 bool disown(VmRecord& record, const HostName& host) {
   return may_remove(record, host) && reassign(record, HostName{});
@@ -182,6 +192,7 @@ bool apply_change(VmRecord& record, const HostName& host, RunNumber run, const C
   if (change.kind() == Change::STARTED) return started(record, host, run, change);
   if (change.kind() == Change::STOPPED) return stopped(record, host, change);
   if (change.kind() == Change::START_FAILED) return start_failed(record, host, run, change);
+  if (change.kind() == Change::POWERED_OFF) return powered_off(record, host, change);
   if (change.kind() == Change::REMOVE) return asks_to_remove(record, change) && disown(record, host);
   return apply_to_attempt(record, host, run, change);
 }
@@ -221,6 +232,14 @@ const cluster::StartFailure* owners_start_failure(const VmRecord& record) {
 bool is_down_after_failed_start(const VmRecord& record) {
   const cluster::StartFailure* failure = owners_start_failure(record);
   return failure && failure->epoch() == record.epoch();
+}
+
+bool is_powered_off(const VmRecord& record) {
+  return record.power() != VmRecord::ON && record.epoch_run() == 0;
+}
+
+bool may_have_run_elsewhere(const VmRecord& record, uint64_t attempt) {
+  return record.last_attempt() != attempt || !record.ending().never_granted();
 }
 
 std::string describe(const cluster::StartFailure& failure) {

@@ -37,6 +37,10 @@ bool names_host(const cluster::VmRecord& record, const HostName& host);
 const cluster::StartFailure* owners_start_failure(const cluster::VmRecord& record);
 // Whether, moreover, the owner is not trying again. No process of the VM can then run until the record changes.
 bool is_down_after_failed_start(const cluster::VmRecord& record);
+// It has no process, and no host will start one.
+bool is_powered_off(const cluster::VmRecord& record);
+// Of an attempt that was refused: whether its destination may have run the VM before that.
+bool may_have_run_elsewhere(const cluster::VmRecord& record, uint64_t attempt);
 std::string describe(const cluster::StartFailure& failure);
 
 // The rest are a controller's.

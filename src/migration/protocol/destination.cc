@@ -270,7 +270,7 @@ void Destination::tell_turn(Time now, Actions& actions) {
   peer::Turn& turn = *actions.to_peer(attempt_).mutable_turn();
   turn.set_number(turn_->request.number());
   turn.set_queue_us(to_us(turn_->queue));
-  turn.set_lateness_us(to_us(host_.lateness));
+  turn.set_lateness_us(to_us(host_.stall));
 }
 
 // The source measures it too, but forgets it if its agent restarts.

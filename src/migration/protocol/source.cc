@@ -53,7 +53,7 @@ Situation Source::situation(Time now) const {
   // A legacy peer is asked only when all else is ready, so until then what it has loaded stands in for its answer.
   const bool asked_last = readiness_ && readiness_->dialect() == Dialect::kWithLegacyPeer;
   const bool answered = readiness_ && (asked_last ? devices_.waiting().empty() : readiness_->open());
-  return {now, now - queue_left_at_, limits_, flow_, devices_, answered, lateness()};
+  return {now, now - queue_left_at_, limits_, flow_, devices_, answered, lateness(), guest_lost()};
 }
 
 void Source::on_link_up(uint32_t version) {
@@ -86,6 +86,7 @@ void Source::interrupt(Time now, const std::string& why, Actions& actions) {
   interruption_ = Interruption{now, now + time_worth_waiting(costs), why};
   // The destination forgets the turn too.
   turn_.reset();
+  demand_.clear_path_until = {};
   actions.note("transfer_interrupted", why);
 }
 
@@ -184,7 +185,7 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   const Duration growth = (met - flow_.distance) / 2;
   const Duration trip = known + growth + Situation::kWakeUps;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
-  const Duration starved = std::min(3 * lateness(), limits_.pause_budget / 2);
+  const Duration starved = std::min(3 * stall(), limits_.pause_budget / 2);
   give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 5, trip + starved) + devices_.resume_time()));
 }
 

@@ -89,8 +89,8 @@ class Source {
     uint64_t number = 0;
     std::optional<Time> granted_at;
     Duration queue{};
-    // The destination's; see HostFacts::lateness.
-    Duration lateness{};
+    // The destination's; see HostFacts::stall.
+    Duration stall{};
     Time asked_at{};
   };
 
@@ -107,7 +107,8 @@ class Source {
     return stage_ == Stage::kStarting || (stage_ >= Stage::kPausing && stage_ <= Stage::kGivingUp);
   }
   // Of whichever host is worse, as far as is known.
-  Duration lateness() const { return std::max(host_.lateness, turn_ ? turn_->lateness : Duration{}); }
+  Duration stall() const { return std::max(host_.stall, turn_ ? turn_->stall : Duration{}); }
+  Duration lateness() const { return std::max(host_.lateness, stall()); }
   // In the whole migration.
   uint32_t pauses_undone() const { return undone_earlier_ + tally_.pauses_undone(); }
 

@@ -16,6 +16,8 @@ constexpr uint32_t kUndoneBeforeNoMargin = 2;
 constexpr int kLatenessesInABudget = 5;
 // Long enough for the worst lateness to fade. A host that is still late then is always late, and must be drained too.
 constexpr Duration kLongestPostponement = 3s;
+// An attempt that only waits is woken by what it waits for. It is looked at this seldom, for its deadline's sake.
+constexpr int kTicksWhileWaiting = 10;
 
 // Late hosts answer pings late, which lengthens the prediction. That part of it is no work that the pause has to do,
 // and must not use up the margin that is kept for those very stalls.
@@ -104,6 +106,10 @@ Time Source::take_step(Time now, Actions& actions) {
     case Stage::kStopping:
       finish(now, actions);
       return kNever;
+    case Stage::kFinishing:
+      // If it was queues that called for the reservation, they must stay empty for the grant too.
+      if (flow_.round_landed && demand_.hold != Hold::kIdle) demand_.reservation_ticket = 0;
+      return kNever;
     case Stage::kGranted:
       return repeat_grant(now, actions);
     default:
@@ -122,7 +128,7 @@ Time Source::offer(const Situation& situation, Actions& actions) {
     end(std::move(*refusal), actions);
     return kNever;
   }
-  if (!readiness_) return host_.next_tick(situation.now);
+  if (!readiness_) return host_.next_tick(situation.now, kTicksWhileWaiting);
   if (situation.now >= repeat_at_) {
     peer::Offer& offer = *actions.to_peer(attempt_).mutable_offer();
     offer.set_resumable(readiness_->dialect() == Dialect::kReusable);
@@ -177,13 +183,17 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
   const bool all_else_ready = converged && may_pause;
   if (all_else_ready && devices_.waiting().empty()) readiness_->on_all_else_ready(actions);
   const bool gate_open = all_else_ready && readiness_->open();
-  return std::min(next_tick, take_turn(situation, gate_open, actions));
+  const bool waits_for_link = flow_.held_back && flow_.round == 1 && demand_.reservation_ticket == 0;
+  const bool waits_for_first_load = !devices_.expected_wait(situation.now) && flow_.round_landed;
+  const bool waits = !gate_open && (waits_for_link || waits_for_first_load);
+  return std::min(waits ? host_.next_tick(situation.now, kTicksWhileWaiting) : next_tick,
+                  take_turn(situation, gate_open, actions));
 }
 
 Time Source::take_turn(const Situation& situation, bool gate_open, Actions& actions) {
   const Duration transfer = situation.time_to_send(situation.left());
   if (const bool first = !postponed_at_; gate_open && postpone_for_late_hosts(situation)) {
-    if (first) actions.note("pause_postponed", "a host has lately been late by " + to_string(lateness()));
+    if (first) actions.note("pause_postponed", "a host has lately been late by " + to_string(stall()));
     give_turn_back(actions);
     return no_pause_before_;
   }
@@ -192,9 +202,10 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
     turn_ = Turn{.number = ++turns_, .asked_at = situation.now};
     demand_.pause_transfer = transfer;
     demand_.pause_budget = limits_.pause_budget;
+    demand_.clear_path_until = situation.now + host_.tick;
     peer::TurnRequest& request = *actions.to_peer(attempt_).mutable_turn_request();
     request.set_number(turn_->number);
-    request.set_needs_quiet(grant_needs_quiet(situation));
+    request.set_needs_quiet(flow_.lossy || grant_needs_quiet(situation));
     request.set_transfer_us(to_us(transfer));
     request.set_budget_us(to_us(limits_.pause_budget + host_.tick));
     return kNever;
@@ -211,7 +222,9 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
     give_turn_back(actions);
     return situation.now;
   }
-  if (!gate_open || !flow_.room_to_pause) return situation.now + host_.tick / 16;
+  demand_.clear_path_until = *turn_->granted_at + host_.tick;
+  const bool clearing = !flow_.path_is_clear && situation.now - *turn_->granted_at < host_.tick * 3 / 4;
+  if (!gate_open || !flow_.room_to_pause || clearing) return situation.now + host_.tick / 16;
   if (situation.predicted_pause() > scaled(limits_.allowance - guest_lost(), 0.8)) {
     end(out_of_allowance(situation), actions);
     return kNever;
@@ -239,12 +252,12 @@ bool Source::grant_needs_quiet(const Situation& situation) const {
 bool Source::postpone_for_late_hosts(const Situation& situation) {
   // A legacy peer has spent its only acknowledgment by now, and any regrowth during a wait would end the attempt.
   const bool may_wait = readiness_->dialect() == Dialect::kReusable && !situation.past_half_time();
-  if (!may_wait || lateness() < limits_.pause_budget / kLatenessesInABudget) return false;
+  if (!may_wait || stall() < limits_.pause_budget / kLatenessesInABudget) return false;
   postponed_at_ = postponed_at_.value_or(situation.now);
   const Duration patience = std::min(kLongestPostponement, limits_.deadline / 20);
   if (situation.now >= *postponed_at_ + patience) return false;
   // Each request for a turn raises the destination's priority for a while, so the next waits until it can succeed.
-  const Duration excess = turn_ ? turn_->lateness - limits_.pause_budget / kLatenessesInABudget : Duration{};
+  const Duration excess = turn_ ? turn_->stall - limits_.pause_budget / kLatenessesInABudget : Duration{};
   const Duration wait = std::max(HostFacts::kFadingTime * excess, patience / 10);
   no_pause_before_ = std::min(situation.now + wait, *postponed_at_ + patience);
   return true;
@@ -263,13 +276,15 @@ void Source::pause(const Situation& situation, Actions& actions) {
   demand_.pause_size = situation.left();
   demand_.stop_time = devices_.stop_time();
   demand_.keeps_link = grant_needs_quiet(situation);
+  // A longer pause is mostly a wait for its devices.
+  demand_.clear_path_until = situation.now + 2 * host_.tick;
   margin_ = margin_for_a_stall(situation);
   vm::Pause& command = *actions.to_vm(attempt_).mutable_pause();
   command.set_budget_us(to_us(limits_.pause_budget));
   command.set_until_deadline_us(to_us(std::max<Duration>(due() - situation.now, 1us)));
   // A host that is late to run the agent will be late to run the watchdog. A long pause has no time to give it.
   const Duration spare = scaled(limits_.pause_budget, 0.8) - 2 * pause_without_stalls(situation, lateness());
-  command.set_early_us(to_us(std::max(std::min({lateness(), limits_.pause_budget / 3, spare}), margin_)));
+  command.set_early_us(to_us(std::max(std::min({stall(), limits_.pause_budget / 3, spare}), margin_)));
 }
 
 // A light pause that has taken half its budget has met a stalled host, and one more stall would break the promise.
@@ -279,11 +294,12 @@ Duration Source::margin_for_a_stall(const Situation& situation) const {
   if (!can_repeat || pauses_undone() >= kUndoneBeforeNoMargin) return {};
   const Duration spare = scaled(limits_.pause_budget, 0.8) - 4 * pause_without_stalls(situation, lateness());
   // Hosts that are known to be late may well stall twice more.
-  const Duration most = limits_.pause_budget / 3 + std::min(lateness(), limits_.pause_budget / kLatenessesInABudget);
+  const Duration most = limits_.pause_budget / 3 + std::min(stall(), limits_.pause_budget / kLatenessesInABudget);
   return std::clamp(spare, Duration::zero(), most);
 }
 
 void Source::give_turn_back(Actions& actions) {
+  demand_.clear_path_until = {};
   if (std::exchange(turn_, std::nullopt)) actions.to_peer(attempt_).mutable_turn_over();
 }
 
@@ -297,6 +313,9 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
     stopped_.reset();
     ++demand_.round;
     demand_.to_the_end = true;
+    // The watchdog may yet return the attempt to precopy. But chunks may now be repeated on other channels, and then a
+    // count for each channel no longer says which have landed.
+    resumable_ = false;
     actions.to_vm(attempt_).mutable_stop_copy();
     return kNever;
   }
@@ -321,8 +340,7 @@ void Source::finish(Time now, Actions& actions) {
   }
   stage_ = Stage::kFinishing;
   if (!demand_.keeps_link) demand_.pause_transfer = {};
-  // The queues must stay empty for the grant too.
-  if (demand_.hold != Hold::kIdle) demand_.reservation_ticket = 0;
+  demand_.clear_path_until = {};
   peer::Finish& finish = *actions.to_peer(attempt_).mutable_finish();
   *finish.mutable_seal() = stopped_->seal();
   finish.set_machine_state(stopped_->machine_state());

@@ -34,7 +34,9 @@ void Outflow::on_status(const vm::DeviceStatus& status) {
   const bool believable = migration::is_believable(status);
   if (stream.initial_pending && grew) stream.initial_end = stream.read;
   stream.ended = status.ended();
+  unread_ -= stream.unread;
   stream.unread = believable ? Bytes{status.initial_bytes() + status.dirty_bytes()} : Bytes{};
+  unread_ += stream.unread;
   stream.initial_pending = believable && status.initial_bytes() > 0;
   if (believable && status.regrew()) stream.latest_initial = Bytes{status.initial_bytes()};
   if (believable && !stream.initial_pending && !stream.first_batch_end) stream.first_batch_end = stream.read;
@@ -197,9 +199,7 @@ bool Outflow::next_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
 }
 
 Bytes Outflow::round_left() const {
-  Bytes left = memory_.round_left();
-  for (const Stream& stream : streams_) left += stream.unread;
-  return left;
+  return memory_.round_left() + unread_;
 }
 
 bool Outflow::round_sent() const {

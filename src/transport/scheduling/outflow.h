@@ -30,6 +30,10 @@ class Outflow {
   // What `next_chunk` gave has gone on that channel; and the oldest chunk on that channel has arrived.
   void on_sent(Channel channel, const peer::Chunk& chunk) { unconfirmed_.on_sent(channel, chunk); }
   void on_landed(Channel channel) { count_as_landed(unconfirmed_.on_landed(channel)); }
+  // The destination's device has taken it, so its place in the source's ring may hold other bytes by now.
+  bool is_taken(const peer::Chunk& chunk) const {
+    return chunk.has_device() && chunk.offset() < streams_[chunk.device()].taken;
+  }
   // The chunks that were lost with the last link will go before all others. False on a protocol error.
   [[nodiscard]] bool on_resumed(const peer::Resumed& resumed);
 
@@ -105,6 +109,8 @@ class Outflow {
   bool read_is_overdue_ = false;
   size_t next_stream_ = 0;
 
+  // Of all streams.
+  Bytes unread_;
   Bytes sent_;
   Bytes initial_sent_;
   // What that was when it last had no initial state to send.

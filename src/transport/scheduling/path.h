@@ -1,5 +1,17 @@
-// What a source has in flight to one destination: its chunks, the channels that carry them, and their round trips.
-// window.h decides how much that may be.
+// What a source has in flight to one destination, and how much that may be.
+//
+// The kernel controls congestion. But it fills any queue, however deep, and it gives every connection the same share.
+// So a window above it sets the length of the queue that migrations keep, and who gets how much of the bottleneck:
+//
+//   window = rate x trip
+//
+//   rate   What the path is due (see Scheduler::due), but at most twice what it is carrying.
+//   trip   The idle round trip and a short queue. When the real round trip is longer, half of the excess as well.
+//
+// A FIFO queue serves each sender in proportion to what it has in flight. So if the rates that are due add up to the
+// bottleneck's, each path gets its due, and the queue is the short one. If the queue is other traffic's, a path still
+// gets half of its due. Nothing here backs off from a delay, so no delay can starve it. And while there is no queue,
+// the window grows past what is due, so a share that is too small costs nothing unless somebody else wants the link.
 #pragma once
 
 #include <deque>
@@ -7,27 +19,20 @@
 #include <vector>
 
 #include "transport/scheduling/rate_meter.h"
-#include "transport/scheduling/return_queue.h"
-#include "transport/scheduling/window.h"
+#include "transport/tuning.h"
 
 namespace baton::transport {
 
+// The queue that migrations keep, in slacks. It covers the time that both hosts take to wake.
+constexpr int kShortQueue = 6;
+
+// The most that a link has carried is only a lower bound on its capacity.
+constexpr Rate with_room_to_grow(Rate most) {
+  return {1.25 * most.bytes_per_s};
+}
+
 class Path {
  public:
-  // How the scheduler wants the path served just now.
-  struct Service {
-    // See priority_of.
-    double priority = 1;
-    // A guess at its rate, for when it has been idle or has become urgent.
-    Rate expected;
-    // See Tuning::one_thread.
-    bool busy_host = false;
-    // Another host has reserved the bandwidth, so rule 3 does not apply.
-    bool gives_way = false;
-    // The host is short of processors, so it sends fewer and larger chunks, and opens no more channels.
-    bool short_of_cpu = false;
-  };
-
   struct Chunk {
     // The scheduler's serial number for its attempt.
     uint64_t entry = 0;
@@ -36,9 +41,23 @@ class Path {
     bool reserved = false;
     Bytes bytes;
     Time sent_at{};
-    // Set by on_sent: see Window::Sample; and how much of the path's state had arrived by then.
+    // Of a stopped VM: what to send again if this channel stalls.
+    std::optional<peer::Frame> repeat;
+    // Set by on_sent: the window was well filled; and how much the path had delivered by then.
     bool saturated = false;
     Bytes delivered_before;
+  };
+
+  // How the scheduler wants the path served just now.
+  struct Service {
+    // Unknown until the host has measured something.
+    Rate due;
+    // An operator's, if there is one. It is charged after each chunk, so it limits their size.
+    Rate cap;
+    // How many channels carry state. Any others are spares.
+    Channel channels = 1;
+    // Added to the least window.
+    Bytes extra;
   };
 
   // Where the next chunk should go, and how large it may be.
@@ -46,96 +65,78 @@ class Path {
     Channel channel = 0;
     Bytes bytes;
   };
+  struct Repeat {
+    Channel channel = 0;
+    peer::Frame frame;
+  };
 
-  explicit Path(const Tuning& tuning) : tuning_(tuning), window_(tuning), channels_(1), meter_(50 * tuning.slack) {}
+  explicit Path(const Tuning& tuning) : tuning_(tuning), channels_(1), meter_(100 * tuning.slack) {}
 
-  // A new link's first pings may meet other migrations' queues. If they fit what `other` has found, it starts from
-  // that.
-  void start_from(const Path& other, Duration first_trip);
-  void serve(Time now, const Service& service);
-  // At once, unless it is urgent. It may speed up again afterwards.
-  void slow_to(Rate rate);
-  // A channel that should be opened now, with a little padding. State goes on it only once that has arrived.
-  std::optional<Channel> channel_to_open() const;
-  std::optional<Room> room(Time now) const;
-  // A window that is smaller than any chunk is kept by waiting between chunks.
-  Time paced_until() const { return urgent() ? Time{} : paced_until_; }
-  // Such a chunk's trip may be mostly its own length, so a ping should go just ahead of it.
-  bool wants_ping_ahead() const { return window_.size() < tuning_.smallest_chunk; }
+  void serve(const Service& service) { service_ = service; }
+  Duration planned_trip() const;
+  Bytes window() const;
+  // A paused VM does not wait for the window.
+  std::optional<Room> room(Time now, bool paused) const;
+  // A channel is opened with a little padding. State goes on it only once that has arrived.
+  Channel channels() const { return static_cast<Channel>(channels_.size()); }
+  // A stopped VM's chunk whose channel has stalled, if an idle channel can take it.
+  std::optional<Repeat> take_stalled(Time now, uint64_t entry);
   void on_sent(Channel channel, Chunk chunk);
   uint64_t chunks_sent() const;
   // Returns the chunks that this covers. Nothing if it counts more than were sent, which is a protocol error.
-  std::optional<std::vector<Chunk>> on_received(Time now, const peer::Received& received,
-                                                std::optional<TcpInfo> tcp = {});
-  void on_pong(Time now, Time pinged_at, bool probe);
+  std::optional<std::vector<Chunk>> on_received(Time now, const peer::Received& received);
 
-  // It is still speeding up, so what it carries says nothing yet.
-  bool starting() const { return window_.doubling() && delivered_ < tuning_.largest_chunk * 16; }
+  // A new link's first pings meet other migrations' queues, so it starts from the least that its host has seen.
+  void assume_least_trip(Duration trip) { least_trip_ = trip; }
+  // `on_return` is how much of it was a queue on the way back.
+  void on_pong(Duration trip, Duration on_return);
+
   Bytes in_flight() const { return in_flight_; }
   // Its oldest chunk is long overdue, so nothing else should wait for it.
   bool lagging(Time now) const;
-  // While it was busy; and in the last few round trips.
+  // While it was busy, without a reservation.
   Rate rate() const { return meter_.rate(); }
   Rate best_rate() const { return meter_.best_sustained(); }
-  Rate present_rate() const { return present_rate_; }
   bool rate_is_settled() const { return meter_.settled(); }
-  const IdleRoundTrip& idle() const { return idle_; }
-  // With the queues that it usually has.
+
+  // These are 0 until the first pong. The usual round trip, and the last; the least; and that without migrations.
   Duration round_trip() const;
-  // Other traffic keeps a queue on it. Until probes can tell, any queue that pings meet may be such a one.
-  bool may_be_shared() const;
-  // Of the last ping; or of a chunk that has arrived since, if other traffic keeps a queue on the path.
-  Duration latest_trip() const { return latest_trip_; }
-  // The migrations' queue that its chunks have lately been meeting.
-  Duration queueing() const { return queueing_; }
-  // How long before a probe it must stop sending.
-  Duration time_to_drain() const;
+  Duration latest_trip() const { return pongs_.empty() ? Duration{} : pongs_.front(); }
+  Duration least_trip() const { return std::min(least_trip_, idle_trip_); }
+  Duration idle_trip() const { return idle_trip_; }
+  // What migrations add to it.
+  Duration short_queue() const;
 
  private:
   struct ChannelState {
     std::deque<Chunk> chunks;
     Bytes in_flight;
+    Bytes delivered;
     uint64_t received = 0;
-    // What the kernel would send on it in the next round trip. 0 if that is not known.
-    Bytes congestion_window;
+    Time received_at{};
   };
 
-  bool urgent() const { return service_.priority >= kUrgentPriority; }
-  Duration allowed_queue() const;
-  Duration usual_trip() const;
-  Channel channels_wanted() const;
-  Window::Sample measure(Time now, const peer::Received& received, Duration trip, const std::optional<TcpInfo>& tcp);
-  void watch_kernel(const Window::Sample& sample, const TcpInfo& tcp);
+  // A ping that waits for longer has met a lost packet or a stopped host, and must not swell the window.
+  Duration longest_queue() const { return 200 * tuning_.slack; }
+  Bytes least_chunk() const;
+  bool stalled(Time now, const ChannelState& channel) const;
+  std::optional<Channel> best_channel(Time now, bool paused) const;
 
   const Tuning& tuning_;
-  IdleRoundTrip idle_;
-  Window window_;
   Service service_;
   std::vector<ChannelState> channels_;
   Bytes in_flight_;
-  Time last_busy_{};
-  // Of the chunk that arrived last.
-  Time last_sent_at_{};
-  Time last_landed_at_{};
-  Time paced_until_{};
-
-  // How many channels it takes for the kernel to fill the window, and for how many round trips they have not.
-  Channel channels_for_kernel_ = 1;
-  double kernel_short_for_ = 0;
-
   Bytes delivered_;
+  // Over the last few round trips.
   Rate present_rate_;
   RateMeter meter_;
-  ReturnQueue return_queue_;
-  // Of the last chunk; and smoothed.
-  Duration last_trip_ = Duration::max();
-  Duration trip_{};
-  Duration queueing_{};
-  // Since the last probe.
-  std::optional<Duration> tcp_round_trip_;
-  Duration latest_trip_{};
-  // The last three, newest first.
-  std::vector<Duration> pongs_;
+
+  // The last few, newest first.
+  std::deque<Duration> pongs_;
+  Duration on_return_{};
+  Duration least_trip_ = Duration::max();
+  Duration idle_trip_{};
+  Duration raised_to_{};
 };
 
 }  // namespace baton::transport

@@ -38,9 +38,10 @@ bool Reservation::advance(Time now, bool controller_listens) {
   return held_ = granted() || !controller_listens || now >= patience_ends_;
 }
 
-void Reservation::on_delivered(Time now, Time sent_at, Bytes bytes, Duration round_trip) {
+void Reservation::on_delivered(Time now, Time sent_at, Bytes bytes, Duration round_trip, bool at_full_speed) {
   sending_since_ = std::min(sending_since_, sent_at);
-  if (now - sending_since_ < kSlacksToSettle * slack_ + kTripsToSettle * round_trip) return meter_.skip(now);
+  const bool settling = now - sending_since_ < kSlacksToSettle * slack_ + kTripsToSettle * round_trip;
+  if (settling || (!at_full_speed && !meter_.rate().known())) return meter_.skip(now);
   meter_.on_delivered(now, sent_at, bytes, /*saturated=*/true);
 }
 

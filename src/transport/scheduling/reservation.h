@@ -32,8 +32,9 @@ class Reservation {
   // 0 while none is requested.
   uint64_t number() const { return requested() ? number_ : 0; }
 
-  // A chunk that it sent at full speed has arrived. The first few round trips, while windows grow, are left out.
-  void on_delivered(Time now, Time sent_at, Bytes bytes, Duration round_trip);
+  // One of its chunks has arrived. The first few round trips are left out, and so is all that comes before a chunk has
+  // met a queue or a cap, which shows that it was sent `at_full_speed`.
+  void on_delivered(Time now, Time sent_at, Bytes bytes, Duration round_trip, bool at_full_speed);
   std::optional<Rate> measured() const { return meter_.settled() ? std::optional{meter_.rate()} : std::nullopt; }
   // What reservations have lately been worth; and whether they were worth the same toward several destinations.
   Rate worth() const { return worth_; }

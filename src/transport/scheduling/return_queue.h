@@ -13,7 +13,7 @@ namespace baton::transport {
 
 class ReturnQueue {
  public:
-  // For peer::Received. It wraps around.
+  // For peer::Ping. It wraps around.
   static uint32_t stamp(Time now) { return static_cast<uint32_t>(to_us(now.time_since_epoch())); }
 
   Duration on_answer(Time now, uint32_t stamped) {

@@ -1,7 +1,6 @@
 // Each pump lists what the attempts ask for, chooses whom to serve, and fills their paths' windows.
 #include "transport/scheduling/scheduler.h"
 
-#include "hypervisor/shape.h"
 #include "transport/scheduling/pause_turns.h"
 
 namespace baton::transport {
@@ -13,17 +12,30 @@ using Scope = Outflow::Scope;
 
 // With two destinations at once, one that is busy with another source does not leave this link idle.
 constexpr size_t kUsualRoutes = 2;
+constexpr double kWeightOfTheLast = 0.9;
 // A second attempt fills the link while the first waits for its devices.
 constexpr uint32_t kAttemptsOnARoute = 2;
-constexpr size_t kPingsInALook = 4;
+// A route that carries less than this share of the best is served beside the usual ones, and so are a few more.
+constexpr double kSlowRoute = 0.25;
+constexpr size_t kMostSlowRoutes = 3;
+// A host has found its bottleneck once its best rate has not grown by a quarter in this many round trips.
+constexpr int kTripsToStopGrowing = 4;
+// Where packets are lost, a link has at least this many channels, so that a pause has spares.
+constexpr Channel kChannelsWithSpares = 4;
+// More channels cost more for each byte. So a link has over this many only if each would still carry this much, which
+// is about half of what a thread can.
+constexpr size_t kUsualChannels = 8;
+constexpr Rate kBusyChannel = Rate::of(400_MiB, 1s);
+// In slacks: an idle round trip on which Cubic is too slow to recover from a loss; and the time between a pause's
+// pings.
+constexpr int kLongTrip = 8;
+constexpr int kPingInPauseEvery = 5;
 
-// `varies`: the idle round trip does. That is the first sign of other traffic, but too little to compete with it on.
-migration::Constraint constraint_of(const cluster::Traffic& traffic, bool varies) {
+migration::Constraint constraint_of(const cluster::Traffic& traffic) {
   using enum migration::Constraint;
   if (traffic.limit() == cluster::Traffic::IDLE) return kNothing;
   if (traffic.limit() == cluster::Traffic::CAP) return kCap;
-  if (traffic.competing()) return kOtherTraffic;
-  return varies ? kPerhapsOtherTraffic : kNetwork;
+  return traffic.competing() ? kOtherTraffic : kNetwork;
 }
 
 }  // namespace
@@ -33,11 +45,19 @@ Scheduler::Scheduler(const Tuning& tuning, Peers& peers, hypervisor::Hypervisor&
       peers_(peers),
       hypervisor_(hypervisor),
       meter_(100 * tuning.slack),
-      probes_(tuning.slack),
+      contention_(tuning),
       reservation_(tuning.slack) {}
 
-void Scheduler::add_link(LinkId link) {
+void Scheduler::add_link(Time now, LinkId link) {
+  if (routes_.empty()) least_trip_ = Duration::max();
+  if (entries_.empty()) contention_.begin(now, peers_.sent_by_interface());
   routes_.emplace(link, Route{Path{tuning_}});
+}
+
+void Scheduler::on_link_up(LinkId link, uint32_t version) {
+  Route& route = routes_.at(link);
+  route.takes_repeats = version >= kRepeatsSince;
+  route.path.assume_least_trip(least_trip_);
 }
 
 void Scheduler::remove_link(LinkId link) {
@@ -51,8 +71,6 @@ void Scheduler::add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& s
   if (route == routes_.end()) return;
   auto entry = std::make_unique<Entry>(Entry{++serials_, vm, attempt, link, &route->second, due,
                                              Outflow{spec, tuning_.largest_device_window, hypervisor_.dirty_log(vm)}});
-  const uint64_t counted = std::min<uint64_t>(serials_, 16);
-  mean_state_size_ = (mean_state_size_ * (counted - 1) + hypervisor::state_size(spec)) / counted;
   insert(std::move(entry));
 }
 
@@ -116,11 +134,6 @@ Rate Scheduler::link_rate() const {
   return rate().known() ? rate() : kUntilMeasured;
 }
 
-bool Scheduler::has_room(Time now) const {
-  const bool widened = widened_at_ != Time{} && now - widened_at_ < 10000 * tuning_.slack;
-  return widened && meter_.rate().bytes_per_s < 0.75 * meter_.best().bytes_per_s;
-}
-
 Rate Scheduler::path_rate(const VmName& vm) const {
   const Entry* entry = find(vm);
   if (!entry || entry->route->serving == 0 || !entry->route->path.rate_is_settled()) return {};
@@ -129,34 +142,43 @@ Rate Scheduler::path_rate(const VmName& vm) const {
 
 bool Scheduler::on_received(Time now, LinkId link, const peer::Received& received) {
   Path& path = routes_.at(link).path;
-  const auto chunks = path.on_received(now, received, peers_.tcp_info(link, received.channel()));
+  const auto chunks = path.on_received(now, received);
   if (!chunks) return false;
+  routes_.at(link).share = {static_cast<double>(received.share_bytes_per_s())};
   for (const Path::Chunk& chunk : *chunks) {
     traffic_.on_delivered(chunk.bytes);
+    contention_.on_delivered(chunk.bytes);
     if (!chunk.reserved) meter_.on_delivered(now, chunk.sent_at, chunk.bytes, chunk.saturated);
     Entry* entry = find(chunk.entry);
     if (!entry) continue;
     Outflow& outflow = entry->outflow;
     if (!chunk.padding) outflow.on_landed(received.channel());
     if (chunk.reserved && uses_reservation(*entry)) {
-      reservation_.on_delivered(now, chunk.sent_at, chunk.bytes, path.idle().value());
+      const bool at_full_speed = now - chunk.sent_at > path.planned_trip() || cap_.open_at() > chunk.sent_at;
+      reservation_.on_delivered(now, chunk.sent_at, chunk.bytes, path.idle_trip(), at_full_speed);
       if (const auto rate = reservation_.measured()) routes_.at(link).reserved_rate = *rate;
     }
     if (outflow.demand().to_the_end || chunk.reserved || !outflow.has_work(Scope::kEverything)) {
       stirred_.push_back(entry->vm);
     }
   }
+  for (const auto& entry : entries_) {
+    const bool waits = entry->link == link && entry->wants_clear_path(now);
+    if (waits && path.in_flight().none()) stirred_.push_back(entry->vm);
+  }
+  if (meter_.best() > with_room_to_grow(best_before_)) {
+    best_before_ = meter_.best();
+    growing_until_ = now + kTripsToStopGrowing * path.planned_trip();
+  }
+  if (path.rate_is_settled()) best_path_ = std::max(best_path_, path.rate());
   return true;
 }
 
 void Scheduler::on_heartbeat(Time now, const cluster::ControllerHeartbeat& heartbeat) {
-  if (heartbeat.has_next_probe_us()) probes_.hear(now, from_us(heartbeat.next_probe_us()));
   if (!heartbeat.has_allowance()) return;
-  const cluster::Allowance before = std::exchange(allowance_, heartbeat.allowance());
-  // Its windows would shrink anyway once they met the holder's queue, but a pause cannot wait for that.
-  if (allowance_.rack_reservation() != before.rack_reservation() && gives_way()) {
-    for (auto& [link, route] : routes_) route.path.slow_to(share());
-  }
+  const Bytes owed = pace().in(paced_until_ - now);
+  allowance_ = heartbeat.allowance();
+  paced_until_ = now + pace().time_for(pace().known() ? owed : Bytes{});
   cap_.set(now, Rate{static_cast<double>(allowance_.cap_bytes_per_s())});
   reservation_.on_granted(allowance_.reservation());
 }
@@ -164,10 +186,8 @@ void Scheduler::on_heartbeat(Time now, const cluster::ControllerHeartbeat& heart
 void Scheduler::ping(Time now, LinkId link) {
   peer::Frame frame;
   frame.mutable_ping()->set_stamp(static_cast<uint64_t>(now.time_since_epoch().count()));
-  frame.mutable_ping()->set_stamp_received(true);
-  frame.mutable_ping()->set_heeds_quiet(true);
-  frame.mutable_ping()->set_answers_quiet(true);
   peers_.send(link, frame);
+  routes_.at(link).pinged_at = now;
 }
 
 void Scheduler::on_quiet(Time now, LinkId link, const peer::Quiet& quiet) {
@@ -180,46 +200,18 @@ void Scheduler::on_quiet(Time now, LinkId link, const peer::Quiet& quiet) {
   peers_.send(link, frame);
 }
 
-void Scheduler::on_pong(Time now, LinkId link, Time pinged_at) {
+void Scheduler::on_pong(Time now, LinkId link, Time pinged_at, const peer::Ping& pong) {
   Route& route = routes_.at(link);
-  const Duration trip = now - pinged_at;
-  // Another host's pause does not stop for a probe, so only a queue far longer than a pause's tells this host anything.
-  const Duration of_a_pause = scaled(route.path.idle().short_queue(tuning_.slack), kUrgentPriority);
-  const bool probe = probes_.is_probe(pinged_at) && (!gives_way() || trip > route.path.idle().value() + 2 * of_a_pause);
-  if (!route.path.idle().known() && last_path_) route.path.start_from(*last_path_, trip);
-  route.path.on_pong(now, pinged_at, probe);
-  if (probe && route.serving > 0) last_path_.emplace(route.path);
-  if (route.waiting() && !probe && pinged_at > widened_at_)
-    weigh_spare_room(now, route, trip - route.path.idle().value());
+  Path& path = route.path;
+  path.on_pong(now - pinged_at, pong.has_answered_at() ? route.return_queue.on_answer(now, pong.answered_at()) : 0s);
+  route.distance = std::min(route.distance, now - pinged_at);
+  least_trip_ = std::min(least_trip_, route.distance);
 }
 
-// A waiting path that does not meet the queue that the served ones meet has room, however busy they are. A queue comes
-// and goes, so one ping decides nothing; and routes are added one at a time, since each may fill the host's own link.
-void Scheduler::weigh_spare_room(Time now, Route& route, Duration queueing) {
-  constexpr uint32_t kPingsToWiden = 3;
-  constexpr uint32_t kPingsToNarrow = 4;
-  std::optional<Duration> served;
-  bool settled = traffic_.report().limit() != cluster::Traffic::CAP;
-  for (const auto& [link, other] : routes_) {
-    if (other.serving == 0) continue;
-    served = std::min(served.value_or(Duration::max()), other.path.queueing());
-    settled &= !other.path.starting() || other.path.lagging(now);
-  }
-  const bool room = settled && queueing < std::max(tuning_.slack, served.value_or(Duration{})) / 2;
-  route.pings_with_room = room ? route.pings_with_room + 1 : 0;
-  pings_without_room_ = room ? 0 : pings_without_room_ + 1;
-  if (room) look_for_spare_at_ = std::min(look_for_spare_at_, now + 3 * tuning_.slack);
-  if (route.pings_with_room >= kPingsToWiden) {
-    route.spare = true;
-    route.pings_with_room = 0;
-    widened_at_ = now;
-  }
-  if (pings_without_room_ < kPingsToNarrow) return;
-  // The waiting paths seem to share the bottleneck. There, more paths only make each VM take longer.
-  pings_without_room_ = 0;
-  const auto youngest =
-      std::ranges::find_if(entries_.rbegin(), entries_.rend(), [](const auto& entry) { return entry->route->spare; });
-  if (youngest != entries_.rend()) (*youngest)->route->spare = false;
+// Unknown unless it must leave room for another host's reservation, or for its tenants.
+Rate Scheduler::pace() const {
+  if (reservation_.held_by(reservation_.entry())) return {};
+  return lower(gives_way() ? share() : Rate{}, contention_.limit());
 }
 
 // What a pause on that path would get without a reservation.
@@ -232,7 +224,7 @@ Rate Scheduler::ordinary_rate(const Route& route) const {
   // A host with a small share has little of its link, but a pause has priority wherever it comes from.
   // What the host once sent over another path says nothing of this one.
   const Rate shown = path.rate_is_settled() ? std::max(path.best_rate(), meter_.rate()) : meter_.best();
-  const Rate by_priority = std::min(shown, Rate::of(tuning_.worthwhile_chunk, 5 * tuning_.slack));
+  const Rate by_priority = std::min(shown, Rate::of(tuning_.worthwhile_chunk * 2, 5 * tuning_.slack));
   // An attempt that always has a reservation never measures the ordinary rate again.
   constexpr double kHostsInACrowd = 16;
   const Rate in_a_crowd{reservation_.worth().bytes_per_s / kHostsInACrowd};
@@ -241,10 +233,10 @@ Rate Scheduler::ordinary_rate(const Route& route) const {
   return route.reserved_rate.known() ? std::min(hoped, std::max(route.reserved_rate, path.rate())) : hoped;
 }
 
-cluster::Traffic Scheduler::traffic(Time now) const {
+cluster::Traffic Scheduler::traffic() const {
   cluster::Traffic traffic = traffic_.report();
-  if (traffic.limit() == cluster::Traffic::NETWORK && has_room(now)) traffic.set_limit(cluster::Traffic::DESTINATIONS);
-  traffic.set_competing(last_path_ && last_path_->idle().variation() > 2 * tuning_.slack);
+  if (traffic.limit() == cluster::Traffic::NETWORK && has_room_) traffic.set_limit(cluster::Traffic::DESTINATIONS);
+  traffic.set_competing(contention_.shares_its_link());
   traffic.set_delivered_bytes(traffic_.delivered().count());
   traffic.set_reservation(reservation_.number());
   traffic.set_reserved_bytes_per_s(reservation_.worth().in(1s).count());
@@ -259,7 +251,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   const Path& path = entry->route->path;
   const Rate link = link_rate();
   flow.ordinary_rate = ordinary_rate(*entry->route);
-  flow.reserved_queue = scaled(path.idle().short_queue(tuning_.slack), kUrgentPriority);
+  flow.path_is_clear = path.in_flight().none();
   flow.has_reservation = reservation_.held_by(entry->serial);
   flow.reservation_measured = flow.has_reservation && reservation_.measured();
   flow.reservations_granted = entry->reservations_granted;
@@ -271,13 +263,14 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.best_rate = std::max({meter_.best(), link, worth});
   flow.path_rate = path.rate();
   flow.round_trip = path.round_trip();
-  flow.distance = std::min(path.idle().shortest(), flow.round_trip);
+  flow.distance = std::min(entry->route->distance, flow.round_trip);
   flow.latest_trip = path.latest_trip();
   flow.held_back = entry->held_back;
   flow.kept_quiet = entry->held_back && entry->kept_quiet;
   flow.path_failed_a_pause = entry->route->failed_a_pause;
   flow.host_rate = rate();
-  flow.constraint = constraint_of(traffic(now), path.idle().variation() > tuning_.slack);
+  flow.constraint = constraint_of(traffic());
+  flow.lossy = contention_.lossy();
   for (const auto& [id, route] : routes_) {
     if (!route.path.lagging(now)) flow.own_queue += std::max(link, flow.pause_rate).time_for(route.path.in_flight());
   }
@@ -294,34 +287,35 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   return flow;
 }
 
-Time Scheduler::pump(Time now, bool controller_listens) {
+Time Scheduler::pump(Time now, bool controller_listens, Duration lateness) {
+  controller_listens_ = controller_listens;
+  lateness_ = lateness;
+  if (!entries_.empty() && contention_.review_is_due(now)) review_contention(now);
   for (const auto& entry : entries_) {
     entry->outflow.watch_reads(now, 2 * tuning_.tick);
     watch_pause(now, *entry);
   }
   count_waits(now);
-  tend_reservation(now, controller_listens);
-  const Time probes_due = tend_probes(now);
-  std::vector<Claim> chosen = claims();
+  tend_reservation(now);
+  std::vector<Claim> chosen = claims(now);
   const size_t asked = chosen.size();
   const size_t routes = std::max<size_t>(choose(now, chosen), 1);
   note_who_is_overtaken(chosen);
-  look_for_spare_routes(now);
-  Time due = std::min({reservation_.due(), probes_due, look_for_spare_at_, watch_queues(now)});
+  for (const auto& entry : entries_) {
+    if (std::exchange(entry->was_held_back, entry->held_back) && !entry->held_back) stirred_.push_back(entry->vm);
+  }
+  Time due = std::min({reservation_.due(), tend_pauses(now), watch_queues(now)});
   for (const Claim& claim : chosen) {
-    Path& path = claim.entry->route->path;
-    if (claim.urgency == claim.entry->route->urgency) path.serve(now, service(claim, routes));
+    if (claim.urgency == claim.entry->route->urgency) prepare(now, claim, routes);
     serve(now, claim);
-    if (path.paced_until() > now) due = std::min(due, path.paced_until());
     // Its place can go to another.
     if (!uses_reservation(*claim.entry) && !claim.entry->outflow.has_work(claim.scope)) due = now;
   }
-  const bool capped = !chosen.empty() && cap_.open_at() > now;
-  if (capped) due = std::min(due, cap_.open_at());
+  if (!chosen.empty() && bulk_allowed_at() > now) due = std::min(due, bulk_allowed_at());
   using cluster::Traffic;
-  traffic_.set_limit(now, capped ? Traffic::CAP : chosen.empty() ? Traffic::IDLE : Traffic::NETWORK);
+  traffic_.set_limit(now, chosen.empty() ? Traffic::IDLE : cap_.open_at() > now ? Traffic::CAP : Traffic::NETWORK);
   // Those who are held back must get their chance if a path falls silent.
-  return chosen.size() < asked ? std::min(due, now + 20 * tuning_.slack) : due;
+  return chosen.size() < asked ? std::min(due, now + tuning_.tick) : due;
 }
 
 // A pause is behind if its state is still on the way after twice the time that an ordinary share should have taken.
@@ -337,10 +331,19 @@ void Scheduler::watch_pause(Time now, Entry& entry) const {
   entry.pause_is_behind = now - entry.paused_at > 2 * expected && entry.outflow.has_bytes_in_flight();
 }
 
-// One stall proves nothing, so no single report counts for more than a tenth of a second.
-void Scheduler::on_lateness(Time now, Duration lateness) {
-  const double weight = std::min(to_seconds(now - std::exchange(lateness_heard_at_, now)), 0.1);
-  late_share_ += weight * ((lateness >= 3 * tuning_.slack ? 1 : 0) - late_share_);
+void Scheduler::review_contention(Time now) {
+  Bytes in_flight;
+  for (auto& [link, route] : routes_) {
+    in_flight += route.path.in_flight();
+    if (route.serving == 0) continue;
+    const Bytes before = std::exchange(route.retransmitted, peers_.retransmitted(link));
+    contention_.on_retransmitted(route.retransmitted - before);
+  }
+  const bool wanted_more = traffic_.report().limit() != cluster::Traffic::IDLE &&
+                           traffic_.report().limit() != cluster::Traffic::CAP && !pace().known();
+  contention_.review(now, peers_.sent_by_interface(), in_flight, wanted_more, weight());
+  // What was sent at an earlier pace must not hold the host up for long.
+  paced_until_ = std::min(paced_until_, now + tuning_.tick);
 }
 
 // Reservations, initial state and later rounds go first because they soon end. Those of a VM that cannot converge
@@ -372,20 +375,22 @@ void Scheduler::note_who_is_overtaken(const std::vector<Claim>& chosen) {
   }
 }
 
-// Attempts that want a reservation take turns at the host's one.
-void Scheduler::tend_reservation(Time now, bool controller_listens) {
+// Attempts that want a reservation take turns at the host's one, but wait for an overdue attempt that has cost less.
+void Scheduler::tend_reservation(Time now) {
   Entry* entry = reservation_.requested() ? find(reservation_.entry()) : nullptr;
   if (reservation_.requested() && (!entry || entry->outflow.demand().reservation_ticket != reservation_.ticket())) {
-    const bool alone = reservation_.granted() || !controller_listens;
+    const bool alone = reservation_.granted() || !controller_listens_;
     if (entry && reservation_.held_by(entry->serial) && alone) ++entry->reservations_granted;
     reservation_.release(entry ? std::optional{entry->link.value} : std::nullopt);
     entry = nullptr;
   }
   if (!entry) {
-    if (std::ranges::any_of(entries_, [](const auto& other) { return other->overdue && other->has_ordinary_work(); }))
-      return;
+    Bytes cheapest_overdue{UINT64_MAX};
     for (const auto& other : entries_) {
-      if (other->outflow.demand().reservation_ticket == 0) continue;
+      if (other->overdue && other->has_ordinary_work()) cheapest_overdue = std::min(cheapest_overdue, other->cost());
+    }
+    for (const auto& other : entries_) {
+      if (other->outflow.demand().reservation_ticket == 0 || other->cost() > cheapest_overdue) continue;
       if (!entry || other->last_reserved < entry->last_reserved) entry = other.get();
     }
     if (!entry) return;
@@ -393,21 +398,24 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
     reservation_.request(now, entry->serial, entry->outflow.demand().reservation_ticket,
                          entry->outflow.demand().patience);
   }
-  if (reservation_.advance(now, controller_listens)) stirred_.push_back(entry->vm);
+  if (reservation_.advance(now, controller_listens_)) stirred_.push_back(entry->vm);
 }
 
-Time Scheduler::tend_probes(Time now) {
-  if (routes_.empty() || !tuning_.control_meets_queues) return kNever;
-  Duration lead{};
-  for (const auto& [link, route] : routes_) {
-    if (route.serving > 0) lead = std::max(lead, route.path.time_to_drain());
-  }
-  if (probes_.advance(now, lead)) {
-    for (const auto& [link, route] : routes_) {
-      if (route.path.idle().known()) ping(now, link);
+// TCP learns that a packet was lost from the one after it, or else from a timeout that may be most of the budget. So in
+// a pause a ping always follows on the control connection, and a stalled channel's chunks are sent again on another.
+Time Scheduler::tend_pauses(Time now) {
+  Time due = kNever;
+  for (const auto& entry : entries_) {
+    if (entry->outflow.demand().urgency != Urgency::kPaused || !tuning_.control_meets_queues) continue;
+    Route& route = *entry->route;
+    due = std::min(due, ping_every(now, *entry, kPingInPauseEvery * tuning_.slack));
+    while (std::optional<Path::Repeat> stalled = route.path.take_stalled(now, entry->serial)) {
+      if (entry->outflow.is_taken(stalled->frame.chunk())) continue;
+      send(*entry, stalled->channel, stalled->frame,
+           {.entry = entry->serial, .padding = true, .reserved = true, .sent_at = now});
     }
   }
-  return probes_.due(now);
+  return due;
 }
 
 // A queue that TCP keeps is short only just after it has backed off, and the usual pings are too rare to catch that.
@@ -416,51 +424,34 @@ Time Scheduler::watch_queues(Time now) {
   for (const auto& entry : entries_) {
     const migration::Demand& demand = entry->outflow.demand();
     if (!demand.watches_queue || demand.urgency == Urgency::kPaused) continue;
-    Route& route = *entry->route;
-    if (now >= route.watch_at) {
-      ping(now, entry->link);
-      route.watch_at = now + std::max(route.path.round_trip() / 2, 20 * tuning_.slack);
-    }
-    due = std::min(due, route.watch_at);
+    const Duration every = std::max(entry->route->path.round_trip() / 2, 20 * tuning_.slack);
+    due = std::min(due, ping_every(now, *entry, every));
   }
   return due;
 }
 
-// Every route is pinged a few times a second anyway. A host whose destinations have proved to be the bottleneck
-// cannot wait that long each time that one of them is free.
-void Scheduler::look_for_spare_routes(Time now) {
-  const bool due = now >= look_for_spare_at_;
-  if (due) look_for_spare_at_ = kNever;
-  const size_t spare_before = std::exchange(spare_routes_, 0);
-  size_t waiting = 0;
-  size_t pinged = 0;
-  for (auto& [link, route] : routes_) {
-    route.spare &= route.serving > 0 || route.wanted;
-    spare_routes_ += route.spare ? 1 : 0;
-    if (!route.waiting()) continue;
-    ++waiting;
-    const bool promising = route.pings_with_room > 0;
-    if (due && (promising || spare_before >= kUsualRoutes) && pinged++ < kPingsInALook) ping(now, link);
-  }
-  if (waiting > 0 && spare_routes_ >= kUsualRoutes)
-    look_for_spare_at_ = std::min(look_for_spare_at_, now + 5 * tuning_.slack);
+// Returns when the next is due.
+Time Scheduler::ping_every(Time now, const Entry& entry, Duration period) {
+  if (now >= entry.route->pinged_at + period) ping(now, entry.link);
+  return entry.route->pinged_at + period;
 }
 
-std::vector<Scheduler::Claim> Scheduler::claims() {
+std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
   for (auto& [link, route] : routes_) {
+    route.kept_clear = false;
     route.serving = 0;
-    route.wanted = false;
   }
   std::vector<Claim> claims;
   Bytes ahead;
   for (const auto& entry : entries_) {
     Outflow& outflow = entry->outflow;
     const migration::Demand& demand = outflow.demand();
+    entry->route->kept_clear |= entry->wants_clear_path(now);
     // State that may regrow waits until the attempt's turn is near: what is replaced before it is read costs nothing.
     // Within a long turn it waits behind memory too, most of which never changes.
     const Bytes soon = link_rate().in(demand.lead + 250 * tuning_.slack);
     // What takes only a moment does not wait for its turn.
-    const bool brief = outflow.round_left() <= tuning_.worthwhile_chunk;
+    const bool brief = outflow.round_left() <= tuning_.worthwhile_chunk * 2;
     const Urgency urgency = brief ? std::min(demand.urgency, Urgency::kLaterRound) : demand.urgency;
     const bool first_round = urgency == Urgency::kFirstRound;
     const bool near = brief || outflow.begun() || ahead <= soon;
@@ -474,7 +465,8 @@ std::vector<Scheduler::Claim> Scheduler::claims() {
     if (uses_reservation(*entry)) {
       claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kReserved, Scope::kEverything});
     } else if (!paused && outflow.has_work(initial)) {
-      claims.push_back({entry.get(), outflow.flooding() ? Urgency::kFlooding : Urgency::kInitial, initial});
+      const bool goes_last = outflow.flooding() || demand.urgency == Urgency::kFlooding;
+      claims.push_back({entry.get(), goes_last ? Urgency::kFlooding : Urgency::kInitial, initial});
     } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
       claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
     }
@@ -482,73 +474,93 @@ std::vector<Scheduler::Claim> Scheduler::claims() {
   // Of overdue attempts, the one that will have cost the least goes first. Those that never end thus sink to the back.
   std::ranges::stable_sort(claims, {}, [](const Claim& claim) {
     const Entry& entry = *claim.entry;
-    const Bytes cost = entry.overdue ? entry.outflow.sent() + entry.outflow.round_left() : Bytes{};
+    const Bytes cost = entry.overdue ? entry.cost() : Bytes{};
     return std::tuple{claim.urgency != Urgency::kPaused, !entry.overdue, cost, claim.urgency};
   });
   return claims;
 }
 
+// Two VMs at once each take twice as long, and get twice as dirty. That costs more than a moment's idling, except to
+// the hosts that will be the last to finish; and even to those, if they lack the processors for smaller chunks. Any
+// host serves as many as it takes to fill its link.
 size_t Scheduler::usual_routes() const {
-  // On a crowded path, fewer chunks in flight is the only way left to a shorter queue.
-  if (link_rate().in(4 * tuning_.slack) < tuning_.smallest_chunk * kUsualRoutes) return 1;
-  if (entries_.empty() || !meter_.settled()) return kUsualRoutes;
-  // One window makes larger chunks than two halves, and a chunk costs much the same whatever its size.
-  if (short_of_cpu() && link_rate().in(4 * tuning_.slack) < tuning_.worthwhile_chunk * kUsualRoutes) return 1;
-  // Two VMs at once each take twice as long, and get twice as dirty. That costs more than a moment's idling once
-  // they take long anyway; though an idle moment is dearer to the hosts that will be the last to finish.
-  const bool among_the_last = allowance_.weight() == 0 || allowance_.weight() > 0.9;
-  const Duration long_turn = (among_the_last ? 2000 : 500) * tuning_.slack;
-  return link_rate().time_for(mean_state_size_) > long_turn ? 1 : kUsualRoutes;
+  if (!best_path_.known()) return 1;
+  const double filled = meter_.rate().bytes_per_s / best_path_.bytes_per_s;
+  const Duration queue = kShortQueue * tuning_.slack;
+  const bool too_costly = lateness_ > queue && meter_.rate().in(queue) < tuning_.worthwhile_chunk * 3;
+  if (weight() < kWeightOfTheLast || too_costly) return std::max<size_t>(std::lround(filled), 1);
+  return std::max(static_cast<size_t>(std::lround(1.5 * filled)), kUsualRoutes);
 }
 
-// Keeps the claims that are to be served, and returns how many paths that are not lagging they use.
+// Keeps the claims that are to be served, and returns how many paths they use that are not slow.
 size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
   const size_t most_usual = usual_routes();
+  const Rate slow{kSlowRoute * lower(lower(best_path_, share()), cap_.rate()).bytes_per_s};
   size_t usual = 0;
-  size_t routes = 0;
+  size_t slow_routes = 0;
+  size_t lagging_routes = 0;
   bool link_is_taken = false;
   const bool link_is_kept = std::ranges::any_of(entries_, [&](const auto& entry) {
     return entry->outflow.demand().keeps_link && !entry->route->path.lagging(now);
   });
   std::erase_if(claims, [&](const Claim& claim) {
     Route& route = *claim.entry->route;
-    const bool may_join = route.serving < kAttemptsOnARoute && (!claim.early || route.spare);
-    const bool room = route.serving > 0 ? may_join : route.spare || usual < most_usual;
-    const bool quiet = (link_is_kept || now < route.quiet_until) && claim.urgency != Urgency::kPaused;
-    if (quiet || (claim.urgency > Urgency::kReserved && (link_is_taken || !room))) {
-      claim.entry->held_back = route.wanted = true;
-      claim.entry->kept_quiet = quiet;
-      return true;
-    }
+    const bool is_slow = route.path.rate_is_settled() && route.path.rate() < slow && slow_routes < kMostSlowRoutes;
+    const bool room =
+        route.serving > 0 ? route.serving < kAttemptsOnARoute && !claim.early : usual < most_usual || is_slow;
+    const bool in_the_way = route.kept_clear && !claim.entry->wants_clear_path(now);
+    claim.entry->kept_quiet = (link_is_kept || now < route.quiet_until) && claim.urgency != Urgency::kPaused;
+    if (claim.entry->kept_quiet || (claim.urgency > Urgency::kReserved && (link_is_taken || !room || in_the_way)))
+      return claim.entry->held_back = true;
     const bool lagging = route.path.lagging(now);
     if (route.serving++ == 0) {
       route.urgency = claim.urgency;
-      routes += lagging ? 0 : 1;
-      usual += lagging || route.spare ? 0 : 1;
+      ++(lagging ? lagging_routes : is_slow ? slow_routes : usual);
     }
     link_is_taken |= !lagging && claim.urgency <= Urgency::kReserved;
     return false;
   });
-  return routes;
+  has_room_ = slow_routes > 0 && usual < most_usual;
+  return usual + lagging_routes;
 }
 
-Path::Service Scheduler::service(const Claim& claim, size_t routes) const {
-  const bool busy_host = meter_.rate() > tuning_.one_thread;
-  // The window starts from measured rates only. A holder's share may be a declared capacity, and if that is far too
-  // high, the pause waits behind a whole window of padding.
+// The least of its shares of the host's link, of the rack's uplink and of the destination's link. The rack's is a part
+// of what migrations already have, so it does not apply while tenants have more.
+Rate Scheduler::due(Time now, const Claim& claim, size_t routes) const {
   if (uses_reservation(*claim.entry)) {
-    return {kUrgentPriority, std::max(meter_.rate(), reservation_.worth()), busy_host};
+    const std::optional<Rate> measured = reservation_.measured();
+    const Rate known = lower(std::max(reservation_.worth(), meter_.best()), claim.entry->route->share);
+    return measured ? with_room_to_grow(std::max(*measured, known)) : Rate{};
   }
-  // This host's own reservation would otherwise crowd an overdue attempt on another path out of the link.
-  const bool beside_holder = claim.entry->overdue && reservation_.held_by(reservation_.entry());
-  if (claim.urgency == Urgency::kPaused || beside_holder)
-    return {kUrgentPriority, ordinary_rate(*claim.entry->route), busy_host};
-  Rate present;
-  for (const auto& [link, route] : routes_) {
-    if (route.serving > 0) present.bytes_per_s += route.path.present_rate().bytes_per_s;
-  }
-  return {gives_way() ? kLowestPriority : priority_of(present, share()),
-          Rate{rate().bytes_per_s / static_cast<double>(routes)}, busy_host, gives_way(), short_of_cpu()};
+  if (now < growing_until_) return {};
+  const bool by_share = controller_listens_ && !contention_.behind();
+  const Rate of_host = lower(with_room_to_grow(meter_.best()), by_share ? share() : Rate{});
+  return lower({of_host.bytes_per_s / static_cast<double>(routes)}, with_room_to_grow(claim.entry->route->share));
+}
+
+// Sets the path's window and congestion control, and opens the channels that it needs.
+void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
+  Entry& entry = *claim.entry;
+  Path& path = entry.route->path;
+  const bool paused = claim.urgency == Urgency::kPaused;
+  const auto for_threads = static_cast<size_t>(1 + meter_.best().bytes_per_s / tuning_.one_thread.bytes_per_s);
+  const size_t connections = std::max<size_t>(for_threads, contention_.connections());
+  const auto busy = static_cast<size_t>(meter_.best().bytes_per_s / kBusyChannel.bytes_per_s);
+  const size_t most = std::min<size_t>(std::max(busy, kUsualChannels), tuning_.channels);
+  const auto channels = static_cast<Channel>(std::min((connections + routes - 1) / routes, most));
+  // A connection that is to win a share from tenants must always have chunks waiting.
+  const Bytes extra = tuning_.worthwhile_chunk * 4 * ((contention_.connections() - 1) / routes);
+  path.serve(
+      {.due = due(now, claim, routes), .cap = paused ? Rate{} : cap_.rate(), .channels = channels, .extra = extra});
+  const Duration met = std::chrono::floor<std::chrono::milliseconds>(path.round_trip());
+  peers_.set_options(entry.link, {.paused = paused,
+                                  .bold = uses_reservation(entry) || contention_.bold() ||
+                                          path.idle_trip() > kLongTrip * tuning_.slack,
+                                  .local_queue = contention_.shares_its_link() ? met : Duration{}});
+
+  const bool spares = contention_.lossy() && entry.route->takes_repeats;
+  const Channel wanted = std::min(std::max(channels, spares ? kChannelsWithSpares : 1), tuning_.channels);
+  while (!paused && path.channels() < wanted) pad(now, entry, path.channels() + 1, Bytes{1});
 }
 
 void Scheduler::serve(Time now, const Claim& claim) {
@@ -559,39 +571,44 @@ void Scheduler::serve(Time now, const Claim& claim) {
     hypervisor_.send(entry.vm, std::move(command));
   }
   const bool paused = claim.urgency == Urgency::kPaused;
-  const bool reserved = uses_reservation(entry);
-  if (probes_.silent(now) && !paused) return;
-  peers_.mark_paused(entry.link, entry.route->urgency == Urgency::kPaused);
-  while (const std::optional<Channel> channel = paused ? std::nullopt : path.channel_to_open()) {
-    peer::Frame frame;
-    frame.mutable_chunk()->set_bytes(1);
-    send(entry, *channel, std::move(frame), {.padding = true, .reserved = true, .sent_at = now});
-  }
-
-  const bool measuring = claim.urgency == Urgency::kReserved && entry.outflow.demand().hold == Hold::kMeasure;
+  const bool measuring =
+      claim.urgency == Urgency::kReserved && entry.outflow.demand().hold == Hold::kMeasure && !entry.route->kept_clear;
   const bool had_work = entry.outflow.has_work(Scope::kEverything);
-  while (const std::optional<Path::Room> room = paused || now >= cap_.open_at() ? path.room(now) : std::nullopt) {
+  while (const std::optional<Path::Room> room =
+             paused || now >= bulk_allowed_at() ? path.room(now, paused) : std::nullopt) {
     peer::Frame frame;
     peer::Chunk& chunk = *frame.mutable_chunk();
     const bool padding = !entry.outflow.next_chunk(claim.scope, room->bytes, chunk);
     // With a reservation, padding measures what the pause will get.
     if (padding && (!measuring || entry.outflow.has_work(claim.scope))) break;
     if (padding) chunk.set_bytes(room->bytes.count());
-    if (path.wants_ping_ahead()) ping(now, entry.link);
     if (!padding) entry.outflow.on_sent(room->channel, chunk);
+    const bool may_repeat = entry.route->takes_repeats && entry.chunks_numbered < kMostNumberedChunks;
+    if (entry.outflow.demand().to_the_end && may_repeat) chunk.set_number(++entry.chunks_numbered);
+    frame.set_vm(entry.vm.value);
+    frame.set_attempt(entry.attempt.value);
     send(entry, room->channel, std::move(frame),
-         {.entry = entry.serial, .padding = padding, .reserved = reserved, .sent_at = now});
+         {.entry = entry.serial, .padding = padding, .reserved = uses_reservation(entry), .sent_at = now});
   }
   if (had_work && !entry.outflow.has_work(Scope::kEverything)) stirred_.push_back(entry.vm);
 }
 
+void Scheduler::pad(Time now, Entry& entry, Channel channel, Bytes bytes) {
+  peer::Frame frame;
+  frame.mutable_chunk()->set_bytes(bytes.count());
+  send(entry, channel, std::move(frame), {.padding = true, .reserved = true, .sent_at = now});
+}
+
 void Scheduler::send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk) {
-  chunk.bytes = Bytes{frame.chunk().bytes()};
-  frame.set_vm(entry.vm.value);
-  frame.set_attempt(entry.attempt.value);
-  entry.route->path.on_sent(channel, chunk);
+  const Time now = chunk.sent_at;
+  const Bytes bytes = chunk.bytes = Bytes{frame.chunk().bytes()};
+  if (frame.chunk().number() != 0) chunk.repeat = frame;
+  entry.route->path.on_sent(channel, std::move(chunk));
   const migration::Demand& demand = entry.outflow.demand();
-  cap_.on_sent(chunk.sent_at, chunk.bytes, demand.urgency == Urgency::kPaused && cap_.is_large(demand.pause_size));
+  const bool paused = demand.urgency == Urgency::kPaused;
+  cap_.on_sent(now, bytes, paused && cap_.is_large(demand.pause_size));
+  if (pace().known() && !paused)
+    paced_until_ = std::max(paced_until_, now - entry.route->path.short_queue()) + pace().time_for(bytes);
   peers_.send_chunk(entry.link, channel, std::move(frame));
 }
 

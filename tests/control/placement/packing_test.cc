@@ -98,6 +98,30 @@ TEST_F(PackingTest, ADrainMovesOthersAsideAsItsDryRunForesaw) {
   EXPECT_EQ(moves_for("from-vm0")[0].settings().pause_budget_ms(), 300);
 }
 
+TEST_F(PackingTest, TheMovesThatMakeRoomShareTheirDrainsCap) {
+  scatter_the_room();
+  add_host("also");
+  add_vm("small", "also", parse<v1::VmSpec>("memory_bytes: 1"));
+  constexpr uint64_t kCap = 10'000'000;
+  start_drain(fmt::format("selector {{ hosts: 'from' hosts: 'also' }} limits {{ cap_bytes_per_s: {} }}", kCap));
+  ASSERT_THAT(moves_for("from-vm0"), testing::Not(testing::IsEmpty()));
+  const PuppetHost& cleared = host(moves_for("from-vm0")[0].source());
+  EXPECT_NE(cleared.allowance.cap_bytes_per_s(), 0) << "from its first byte";
+  wait(1s);
+  EXPECT_NE(cleared.allowance.cap_bytes_per_s(), 0);
+  EXPECT_LE(cleared.allowance.cap_bytes_per_s() + host("also").allowance.cap_bytes_per_s(), kCap);
+}
+
+TEST_F(PackingTest, AVmThatAsksForNoticeIsNotMovedAside) {
+  scatter_the_room();
+  for (const char* vm : {"x-vm0", "y-vm0"})
+    call(&Api::set_vm_policy, named(vm) + "fields: 'notice_ms' policy { notice_ms: 1 }" + etag_of_vm(vm)).value();
+  const std::string name = start_drain(kFrom);
+  run_everything();
+  EXPECT_EQ(drain(name).state(), v1::Drain::INCOMPLETE);
+  EXPECT_THAT(moves_for("from-vm0"), testing::IsEmpty());
+}
+
 TEST_F(PackingTest, ACancelledDrainMovesNoVmAsideAndTheNextOneDoes) {
   scatter_the_room();
   const std::string name = start_drain(kFrom);

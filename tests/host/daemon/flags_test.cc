@@ -70,6 +70,8 @@ TEST(HostFlags, DescribeTheNetwork) {
   expect_refusal("--insecure --link-rate 25", "25Gbit/s");
   expect_refusal("--insecure --link-rate 1kbit/s", "such as 25Gbit/s");
   expect_refusal("--insecure --dscp-bulk 64", "--dscp-bulk");
+  EXPECT_EQ(parse("--insecure --interface lo").peers.interface, "lo");
+  expect_refusal("--insecure --interface nonesuch", "'nonesuch' is not a network interface");
 }
 
 TEST(HostFlags, SayWhatToSetIfThereIsNoStorage) {

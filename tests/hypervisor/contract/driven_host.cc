@@ -1,6 +1,7 @@
 // Drives a Hypervisor by hand.
 #include "tests/hypervisor/contract/driven_host.h"
 
+#include "hypervisor/backends.h"
 #include "tests/support/text_format.h"
 
 namespace baton::contract {
@@ -41,7 +42,7 @@ void DrivenHost::launch(const std::string& backend) {
 }
 
 vm::Standing DrivenHost::start(const v1::VmSpec& spec, bool first_boot) {
-  launch();
+  launch(hypervisor::backend_of(spec));
   vm::Command command;
   *command.mutable_start()->mutable_spec() = spec;
   command.mutable_start()->set_epoch(first_boot ? world_.epoch : ++world_.epoch);

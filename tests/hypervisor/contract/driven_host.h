@@ -43,7 +43,8 @@ class DrivenHost : hypervisor::Hypervisor::Listener {
   // What the VM is doing, as seen by some other way than its events.
   struct Facts {
     bool running = false;
-    bool tracking = false;
+    // Absent if there is no such way.
+    std::optional<bool> tracking;
     uint32_t throttle_percent = 0;
   };
 

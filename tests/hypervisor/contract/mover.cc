@@ -1,6 +1,7 @@
 // Plays both agents of a migration.
 #include "tests/hypervisor/contract/mover.h"
 
+#include "hypervisor/backends.h"
 #include "hypervisor/shape.h"
 
 namespace baton::contract {
@@ -12,7 +13,7 @@ Mover::Mover(World& world, DrivenHost& from, DrivenHost& to, const v1::VmSpec& s
     : world_(world), from_(from), to_(to), attempt_(attempt) {
   vm::Command receive = command(attempt, "receive { epoch: " + std::to_string(world.epoch + 1) + " }");
   *receive.mutable_receive()->mutable_spec() = spec;
-  to_.launch();
+  to_.launch(hypervisor::backend_of(spec));
   to_.send(receive);
   to_.await(Event::kReceiving);
 
@@ -20,6 +21,9 @@ Mover::Mover(World& world, DrivenHost& from, DrivenHost& to, const v1::VmSpec& s
   const Event precopying = from_.await(Event::kPrecopying);
   for (const v1::DeviceGroup* device : hypervisor::devices_of(spec)) {
     window_sizes_.push_back(hypervisor::window_size(*device).count());
+  }
+  if (precopying.has_sharing()) {
+    window_sizes_.assign(precopying.sharing().window_sizes().begin(), precopying.sharing().window_sizes().end());
   }
   statuses_.resize(window_sizes_.size());
   loading_.resize(window_sizes_.size());
@@ -35,6 +39,7 @@ void Mover::note(const vm::Devices& devices) {
 }
 
 void Mover::take_news() {
+  if (const auto event = from_.take(Event::kFailed)) throw std::runtime_error("the source failed: " + event->failed());
   while (const auto event = from_.take(Event::kDevices)) {
     if (event->attempt() == attempt_) note(event->devices());
   }

@@ -1,4 +1,4 @@
-"""A device on the source hangs (SIGSTOP) in precopy. docs/faults.md says that the guest runs on, and that the tenant sees no
+"""A device on the source hangs (SIGSTOP) in precopy. docs/promises.md says that the guest runs on, and that the tenant sees no
 more than a pause within the budget. But a guest that writes to its devices stands still until the device is called hung,
 1.5 s later. With `--control`, nothing hangs."""
 

@@ -7,19 +7,18 @@ With --control the other tenant is idle, and the rollback is noticed. Needs etcd
 import contextlib
 import http.client
 import json
-import socket
 import subprocess
 import time
 
 from rig.cluster import alive, finish, wait
 from rig.lost_records import CONTROL, Fleet
+from rig.ports import free_address
 from rig.site_events import SMALL
 
 
 class StockEtcd:
     def __init__(self, c):
-        with socket.create_server(("127.0.0.1", 0)) as one, socket.create_server(("127.0.0.1", 0)) as other:
-            self.address, peer = (f"127.0.0.1:{each.getsockname()[1]}" for each in (one, other))
+        self.address, peer = free_address(), free_address()
         self.c, self.process = c, None
         self.member = ["--name=m", f"--initial-advertise-peer-urls=http://{peer}", f"--initial-cluster=m=http://{peer}"]
         self.urls = [

@@ -13,6 +13,7 @@ import threading
 import time
 
 from rig.cluster import wait
+from rig.ports import free_address
 from rig.site_events import Site
 
 LOCKER = """
@@ -206,8 +207,7 @@ class Fleet(Site):
             word.replace(f"{self.dir}/{as_host}/", f"{self.dir}/{name}/") for word in self.program(as_host)["command"]
         ]
         for flag in ("--listen", "--metrics"):
-            with socket.create_server(("127.0.0.1", 0)) as free:
-                command[command.index(flag) + 1] = f"127.0.0.1:{free.getsockname()[1]}"
+            command[command.index(flag) + 1] = free_address()
         state["programs"].append({"name": name, "command": command, "pid": 0})
         json.dump(state, open(self.dir + "/cluster.json", "w"))
         os.mkdir(f"{self.dir}/{name}")

@@ -5,10 +5,10 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 
 from rig.cluster import Cluster, alive, wait
+from rig.ports import free_address
 
 SMALL = ("--memory", "4MiB")
 
@@ -40,8 +40,7 @@ class Site(Cluster):
         state = self.state()
         command = [word.replace("host-0", name) for word in self.program("host-0")["command"]]
         for flag in ("--listen", "--metrics"):
-            with socket.create_server(("127.0.0.1", 0)) as free:
-                command[command.index(flag) + 1] = f"127.0.0.1:{free.getsockname()[1]}"
+            command[command.index(flag) + 1] = free_address()
         state["programs"].append({"name": name, "command": command, "pid": 0})
         json.dump(state, open(self.dir + "/cluster.json", "w"))
         os.mkdir(f"{self.dir}/{name}")

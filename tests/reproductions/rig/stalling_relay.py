@@ -38,6 +38,13 @@ class Relay:
             sink.shutdown(socket.SHUT_RDWR)
 
 
+def stalled(target):
+    """A way to a sound controller that holds up a command's hedged read, so that the command really waits."""
+    relay = Relay(target)
+    relay.stall()
+    return relay
+
+
 def put_before_store(site, controller):
     """Restarts the controller so that it reaches a store of one member through a relay."""
     relay = Relay(site.flag(controller, "--store"))

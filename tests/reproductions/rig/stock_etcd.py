@@ -4,14 +4,9 @@ import json
 import os
 import re
 import shutil
-import socket
 import subprocess
 import urllib.request
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        return free.getsockname()[1]
+from rig.ports import free_port
 
 
 def move_to_stock_etcd(c, *etcd_flags):

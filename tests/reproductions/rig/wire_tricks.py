@@ -157,7 +157,8 @@ class TakenOver:
                 self.on_message(message)
                 if 12 in message:  # A challenge. It says that it is the same machine, and that nothing is in the way.
                     asked = unpb(message[12])
-                    self.out.put(pb(f1=self.hello + pb(f12=asked.get(3, b"") + pb(f6=0), f13=pb(f1=asked[1]))))
+                    # With no boot id, it is not expected to echo the clock.
+                    self.out.put(pb(f1=self.hello + pb(f12=asked.get(3, b"") + pb(f3=""), f13=pb(f1=asked[1]))))
                 for view in every(message.get(4, b""), 1) + every(message.get(5, b""), 2):
                     view = unpb(view)
                     self.records[view[1].decode()] = unpb(view.get(3, b""))

@@ -6,11 +6,11 @@ With --control, the second controller is started before the cut."""
 
 import json
 import os
-import socket
 import sys
 import time
 
 from rig.cluster import finish, wait
+from rig.ports import free_address
 from rig.site_events import Site
 from rig.stalling_relay import only, put_before_store
 
@@ -22,8 +22,7 @@ def add_controller(c, name, store):
     command = [word.replace("controller-0", name) for word in c.program("controller-0")["command"]]
     command[command.index("--store") + 1] = store
     for flag in ("--listen", "--web", "--metrics"):
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            command[command.index(flag) + 1] = f"127.0.0.1:{free.getsockname()[1]}"
+        command[command.index(flag) + 1] = free_address()
     state["programs"].append({"name": name, "command": command, "pid": 0})
     json.dump(state, open(c.dir + "/cluster.json", "w"))
     os.mkdir(f"{c.dir}/{name}")

@@ -3,7 +3,6 @@ leader, so the store has no member to spare, and stops when another restarts. Bu
 etcd's metrics can be read, and never fires. With --control the member is stopped instead."""
 
 import json
-import socket
 import subprocess
 import time
 import urllib.request
@@ -13,6 +12,7 @@ import rig
 from rig.cluster import wait
 from rig.data_path import in_own_network
 from rig.lost_records import CONTROL
+from rig.ports import free_address
 from rig.store_members import MEMBERS, Stores
 
 ALERTS = Path(rig.__path__[0]).resolve().parents[2] / "packaging/alerts.yml"
@@ -49,8 +49,7 @@ def main():
         c.set_command("store-2", ["setpriv", "--regid", GROUP, "--clear-groups", *c.program("store-2")["command"]])
         for member in MEMBERS:
             c.await_members()
-            with socket.create_server(("127.0.0.1", 0)) as free:
-                c.set_flag(member, "--metrics", f"127.0.0.1:{free.getsockname()[1]}")
+            c.set_flag(member, "--metrics", free_address())
             c.restart(member)
         c.await_members()
         assert wait(lambda: '"message":"serving"' in c.log("store-2", '"message"')[-1], 30)

@@ -73,6 +73,14 @@ class Client {
     call<Response>([=](control::Api& api, auto reply) { (api.*method)(request, std::move(reply)); }, std::move(done));
   }
 
+  // For a change that is harmless to repeat, and so has no key.
+  template <typename Request, typename Response>
+  void repeat(void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>), Request request,
+              std::type_identity_t<control::Reply<Response>> done) {
+    call<Response>([=, this](control::Api& api, auto reply) { (api.*method)(caller_, request, std::move(reply)); },
+                   std::move(done));
+  }
+
   // From now on, some tries of its changes are held up on their way, even until after the call has been answered.
   void suffer_delays() { delayed_ = true; }
 

@@ -64,6 +64,7 @@ void Liar::act() {
     *message.mutable_unrecorded() = false_list();
   } else if (claimed && vm.has_attempt()) {
     // No controller may withdraw the attempt after that.
+    world_.log.reach("liar", "armed an attempt");
     message.mutable_change()->set_vm(name);
     message.mutable_change()->mutable_change()->set_kind(cluster::Change::ARM);
     message.mutable_change()->mutable_change()->set_attempt(vm.attempt().number());
@@ -94,7 +95,8 @@ void Liar::dial(Call& call) {
   for (const std::string& model : scenario_.fleet.device_models) hello.mutable_spec()->add_device_models(model);
   hello.set_instance(instance_);
   hello.set_run(run_ == 0 ? 0 : near(run_));
-  if (random_.chance(0.9)) hello.mutable_machine()->set_boot_id(std::to_string(random_.chance(0.1)));
+  // No attempt opens from a host that names its boot until it has echoed the clock, so mostly it names none.
+  if (random_.chance(0.9)) hello.mutable_machine()->set_boot_id(random_.chance(0.1) ? "1" : "");
   call.votes = must_vote();
   if (!positions_.empty() && call.votes) *hello.mutable_seen() = positions_.back();
   if (!positions_.empty() && !call.votes && random_.chance(0.7)) *hello.mutable_seen() = false_position();

@@ -128,6 +128,7 @@ void Operator::create_if_missing(const Scenario::Vm& vm) {
   v1::CreateVmRequest request;
   request.set_name(vm.name.value);
   *request.mutable_spec() = vm.spec;
+  if (vm.policy.ByteSizeLong() > 0) *request.mutable_policy() = vm.policy;
   request.set_host(vm.first_host);
   client_.change(&Api::create_vm, request, [this, &vm](const auto&) { creating_.erase(vm.name); });
 }

@@ -45,6 +45,9 @@ void ClockChecker::on_sent(const store::Transaction& transaction) {
 }
 
 void ClockChecker::check_erasure(const std::string& key) {
+  // A rollout erases a host's finished drain with its cordon.
+  const auto drain = world_.records.drains.find(key.substr(key.rfind('/') + 1));
+  if (drain != world_.records.drains.end() && drain->second.has_noticed_at()) return;
   const auto sent = first_sent_.find(key);
   if (sent == first_sent_.end() || world_.now() - sent->second >= retention_of(key)) return;
   world_.log.violate("clocks", "{} is erased after only {}", key, to_string(world_.now() - sent->second));

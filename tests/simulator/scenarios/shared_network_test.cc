@@ -1,4 +1,5 @@
 // Drains beside tenants' flows and under operators' caps, and what the API says of them.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "control/bandwidth/allocator.h"
@@ -12,6 +13,7 @@ using control::Api;
 using testing::AllOf;
 using testing::HasSubstr;
 using v1::Bottleneck;
+using Flows = std::vector<std::pair<size_t, size_t>>;
 
 constexpr Rate kLink{200e6 / 8};
 constexpr Bytes kVmSize = 16_MiB;
@@ -29,11 +31,17 @@ Scenario uneven_rack() {
 }
 
 // The tenants keep a queue of their own, and the switch has room for more.
-Scenario with_tenants(Scenario scenario, std::vector<std::pair<size_t, size_t>> flows) {
+Scenario with_tenants(Scenario scenario, Flows flows, Duration queue = 10ms) {
   scenario.fleet.tenant_flows = std::move(flows);
   scenario.fleet.network.queue = 100ms;
-  scenario.fleet.network.tenant_window = 10ms;
+  scenario.fleet.network.tenant_window = queue;
   return scenario;
+}
+
+enum class First { kTenants, kDrain };
+
+std::string describe(Duration queue, First first) {
+  return to_string(queue) + (first == First::kTenants ? ", tenants first" : ", drain first");
 }
 
 class SharedNetwork : public testing::Test {
@@ -73,6 +81,31 @@ class SharedNetwork : public testing::Test {
     }
     took_ = world().now() - began_;
     stage_->expect_completed(stage_->scenario.vms.size());
+  }
+
+  // Returns what the flows had together during the drain, as a share of kLink, which they would fill without it.
+  double drain_beside_tenants(const Flows& flows, First first) {
+    std::vector<const Bytes*> counts;
+    const auto start = [&] {
+      for (const auto& [from, to] : flows)
+        counts.push_back(&world().network.add_tenant_flow(world().hosts[from].node(), world().hosts[to].node()));
+      return false;
+    };
+    const auto delivered = [&] {
+      Bytes sum;
+      for (const Bytes* count : counts) sum += *count;
+      return sum;
+    };
+    constexpr Duration kHeadStart = 5s;
+    if (first == First::kTenants) {
+      start();
+      world().run_for(kHeadStart);
+    } else {
+      world().repeat([&] { return kHeadStart; }, start);
+    }
+    const Bytes before = delivered();
+    drain();
+    return (delivered() - before).real() / kLink.in(first == First::kTenants ? took_ : took_ - kHeadStart).real();
   }
 
   // `place` is the host or rack that is named, if any.
@@ -229,6 +262,72 @@ TEST_F(SharedNetwork, WhatIsSaidBesideTenantsHoldsOnOtherSeedsToo) {
   }
 }
 
+constexpr std::array<std::pair<Duration, First>, 4> kQueuesAndOrders{
+    {{10ms, First::kTenants}, {10ms, First::kDrain}, {40ms, First::kDrain}, {40ms, First::kTenants}}};
+
+TEST_F(SharedNetwork, AHostsOwnTenantsKeepAQuarterOfItsLink) {
+  for (const auto& [queue, first] : kQueuesAndOrders) {
+    boot(with_tenants(uneven_rack(), {}, queue));
+    EXPECT_GE(drain_beside_tenants({{0, 1}}, first), 0.25) << describe(queue, first);
+  }
+}
+
+TEST_F(SharedNetwork, AHostsOwnTenantsKeepTwoFifthsOfALinkThatIsDeclared) {
+  for (const auto& [queue, first] : kQueuesAndOrders) {
+    boot(with_tenants(uneven_rack(), {}, queue));
+    ask(&Api::set_host_bandwidth, "selector { racks: 'rack-0' } bandwidth { capacity_bytes_per_s: 25000000 }");
+    EXPECT_GE(drain_beside_tenants({{0, 1}}, first), 0.4) << describe(queue, first);
+  }
+}
+
+// The last case overflows the uplink's queue. Only TCP shares a full queue, and simulated migrations lose no packets.
+constexpr auto kThatFitTheUplink = std::span(kQueuesAndOrders).first<3>();
+
+TEST_F(SharedNetwork, TheSourcesOwnTenantsKeepAQuarterOfANarrowUplink) {
+  for (const auto& [queue, first] : kThatFitTheUplink) {
+    Scenario scenario = with_tenants(uneven_rack(), {}, queue);
+    scenario.fleet.uplink = kLink;
+    boot(scenario);
+    EXPECT_GE(drain_beside_tenants({{0, 1}, {2, 3}}, first), 0.25) << describe(queue, first);
+  }
+}
+
+TEST_F(SharedNetwork, TenantsKeepTwoFifthsOfAnUplinkThatIsDeclared) {
+  for (const auto& [queue, first] : kThatFitTheUplink) {
+    Scenario scenario = with_tenants(uneven_rack(), {}, queue);
+    scenario.fleet.uplink = kLink;
+    boot(scenario);
+    ask(&Api::set_rack_bandwidth, "racks: 'rack-0' bandwidth { capacity_bytes_per_s: 25000000 }");
+    ask(&Api::set_host_bandwidth, "selector { racks: 'rack-0' } bandwidth { capacity_bytes_per_s: 25000000 }");
+    EXPECT_GE(drain_beside_tenants({{0, 1}, {2, 3}}, first), 0.4) << describe(queue, first);
+  }
+}
+
+TEST_F(SharedNetwork, AVmWhosePauseNeedsFourFifthsOfTheUplinkMovesWhileOtherHostsOfItsRackAreSending) {
+  Scenario scenario = uneven_rack();
+  scenario.fleet.uplink = kLink;
+  scenario.vms.clear();
+  scenario.settings.set_pause_budget_ms(300);
+  // A pause must be predicted to take no more than 240 ms of that budget.
+  const Bytes final_state = Rate{0.8 * kLink.bytes_per_s}.in(240ms);
+  *scenario.add_vm(host_name(0), 1_MiB).spec.add_devices() =
+      parse<v1::DeviceGroup>(fmt::format("count: 1 model: 'a1' final_bytes: {}", final_state.count()));
+  scenario.add_vm(host_name(2), 256_MiB);
+  scenario.add_vm(host_name(4), 256_MiB);
+  Stage stage(scenario, /*seed=*/1);
+  const auto owner = [&](size_t vm) { return stage.world.records.vms.at(vm_name(vm).value).owner(); };
+  stage.people.migrate(vm_name(1), host_name(3));
+  stage.people.migrate(vm_name(2), host_name(5));
+  stage.world.run_for(3s);
+  stage.people.migrate(vm_name(0), host_name(1));
+  stage.world.run_for(5s);
+  EXPECT_EQ(owner(0), host_name(1));
+  EXPECT_EQ(owner(1), host_name(2));
+  EXPECT_EQ(owner(2), host_name(4));
+  stage.run_until_migrations_finish(60s);
+  stage.expect_completed(3);
+}
+
 TEST_F(SharedNetwork, ADrainKeepsToItsCap) {
   boot(uneven_rack());
   drain("cap_bytes_per_s: 15000000");
@@ -286,7 +385,7 @@ TEST_F(SharedNetwork, AMigrationThatTenantsStarveNamesThemAsOnePossibleCause) {
   scenario.vms[0].spec.set_memory_bytes((400_MiB).count());
   boot(scenario);
   EXPECT_THAT(migrate_until_its_deadline(), AllOf(HasSubstr("starved of bandwidth"), HasSubstr("other traffic")));
-  EXPECT_THAT(failure().detail(), HasSubstr("other traffic, or a lack of CPU"));
+  EXPECT_THAT(failure().detail(), HasSubstr("other traffic from that host"));
   EXPECT_THAT(failure().advice(), HasSubstr("less other traffic"));
 }
 

@@ -124,8 +124,7 @@ TEST(Starvation, AVmOnALongPathIsNotStarvedWhileAnotherHostHoldsReservations) {
   };
   EXPECT_LT(move_beside(0), 1s);
   const Duration beside_writers = move_beside(7);
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_writers, 6s), "beside_writers");
+  EXPECT_LT(beside_writers, 6s);
 }
 
 TEST(Starvation, APauseThatQueuesWouldSpoilWaitsForThemToEmpty) {
@@ -252,6 +251,12 @@ TEST(Starvation, AVmDoesNotWaitWhileItsHostMakesUpForALargePause) {
   EXPECT_LT(move_easy_vm(with_large_pauses(1), 3s, cap_the_source).took, 1s);
 }
 
+TEST(Starvation, AReservationIsMeasuredAlthoughACapKeepsAnyQueueFromForming) {
+  Scenario scenario = with_vms({R"(memory_bytes: 1000000 devices { count: 1 model: "a1" final_bytes: 6000000 })"});
+  scenario.fleet.hosts.assign(2, {.link = Rate{30e6}});
+  EXPECT_LT(move_easy_vm(scenario, 0s, cap_the_source).took, 5s);
+}
+
 TEST(Starvation, LargePausesStillKeepToACap) {
   Stage stage(with_large_pauses(4), /*seed=*/1);
   cap_the_source(stage);
@@ -332,8 +337,7 @@ Duration longest_move_of_a_busy_guest(bool queue_on_the_way_back) {
 TEST(Starvation, ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause) {
   EXPECT_LT(longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/false), 1s);
   const Duration beside_a_queue = longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/true);
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_a_queue, 6s), "beside_a_queue");
+  EXPECT_LT(beside_a_queue, 6s);
 }
 
 // Their pauses fit only just after the tenant has backed off.

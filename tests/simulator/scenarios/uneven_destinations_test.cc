@@ -49,9 +49,9 @@ Duration drain(Stage& stage, Client& client) {
   return stage.world.now() - start;
 }
 
-// Left where they were first placed, the VMs would take over four times the least.
-Duration limit_with_thin_links() {
-  const Duration least = Rate{2 * (kWide.bytes_per_s + kThin.bytes_per_s)}.time_for(kVmSize * kVms);
+// Left where they were first placed, the VMs would take over four times the least with `kThin`.
+Duration limit_with_thin_links(Rate thin = kThin) {
+  const Duration least = Rate{2 * (kWide.bytes_per_s + thin.bytes_per_s)}.time_for(kVmSize * kVms);
   return scaled(least, 1.25);
 }
 
@@ -61,7 +61,14 @@ TEST(UnevenDestinations, ThinLinksDoNotHoldTheDrainUp) {
   EXPECT_LT(drain(stage, client), limit_with_thin_links());
 }
 
-TEST(UnevenDestinations, NorDoTheyIfTheyAreDeclaredToBeWide) {
+TEST(UnevenDestinations, NorDoLinksThatAreOverAThirdAsFast) {
+  const Rate thin = Rate::of(3_MiB, 1s);
+  Stage stage(two_wide_destinations_and_two_of(thin), /*seed=*/1);
+  Client client(stage.world, "drainer");
+  EXPECT_LT(drain(stage, client), limit_with_thin_links(thin));
+}
+
+TEST(UnevenDestinations, NorDoThinLinksThatAreDeclaredToBeWide) {
   Stage stage(two_wide_destinations_and_two_of(kThin), /*seed=*/1);
   Client client(stage.world, "drainer");
   declare_every_link(stage, client, kWide);
@@ -75,6 +82,26 @@ TEST(UnevenDestinations, NoAttemptIsLostBetweenEqualHostsBehindFullUplinks) {
   Client client(stage.world, "drainer");
   drain(stage, client);
   for (const auto& [name, migration] : stage.world.records.migrations) EXPECT_EQ(migration.attempts(), 1) << name;
+}
+
+// Its attempts leave the queue in one millisecond, so their deadlines do not say which is to go first.
+TEST(AllAtOnce, ASourceSendsItsVmsInTheOrderThatTheDrainChose) {
+  Scenario scenario{.fleet = {.racks = 2}};
+  scenario.fleet.hosts.resize(1, {.link = kWide, .rack = 0});
+  scenario.fleet.hosts.resize(5, {.link = kWide, .rack = 1});
+  for (size_t i = 0; i < kVms; ++i) scenario.add_vm(host_name(0), kVmSize + 4_KiB * i);
+  Stage stage(scenario, /*seed=*/1);
+  Client client(stage.world, "drainer");
+  drain(stage, client);
+  std::map<uint64_t, uint64_t> finished_by_size;
+  for (const auto& [name, migration] : stage.world.records.migrations) {
+    finished_by_size[migration.tally().sent_bytes()] = migration.finished_at();
+  }
+  std::vector<uint64_t> finished;
+  for (const auto& [size, at] : finished_by_size) finished.push_back(at);
+  // The biggest go first, a few at a time.
+  ASSERT_EQ(finished.size(), kVms);
+  for (size_t i = 0; i + 6 < kVms; ++i) EXPECT_GT(finished[i], finished[i + 6]) << i;
 }
 
 }  // namespace

@@ -34,6 +34,7 @@ ControllerRun::ControllerRun(const ControllerSurroundings& around, Node& node, u
              .cluster = MemoryStore::kCluster,
              .address = node.name,
              .instance = instance,
+             .standbys_from_hosts = around.standby_streams ? 0 : SIZE_MAX,
              .check_backend_settings = sim::validate_behaviours},
             {*this, *store_, *this, *this}) {}
 
@@ -51,6 +52,8 @@ control::SessionId ControllerRun::accept(std::shared_ptr<Stream> stream) {
 void ControllerRun::on_message(control::SessionId session, const cluster::HostMessage& message) {
   if (!sessions_.contains(session)) return;
   around_.log.trace_message(sessions_.at(session).stream->host.name, node_.name, message);
+  if (message.has_hello() && sessions_.at(session).stood_by) around_.log.reach("controller", "hello_on_standby");
+  sessions_.at(session).stood_by |= message.has_standby();
   core_.on_host_message(session, message);
 }
 
@@ -65,6 +68,8 @@ uint64_t ControllerRun::wall_ms() const {
 void ControllerRun::send(control::SessionId session, cluster::ControllerMessage message) {
   const auto found = sessions_.find(session);
   if (found == sessions_.end()) return;
+  if (message.has_redirect() && message.redirect().address() == node_.name)
+    around_.log.reach("controller", "call_over");
   if (message.has_position()) message.mutable_position()->set_signature(signature_of(message.position()));
   found->second.pipe->send(
       [&log = around_.log, &from = node_.name, stream = found->second.stream, message = std::move(message)] {

@@ -31,6 +31,7 @@ struct ControllerSurroundings {
   Directory<ControllerRun>& directory;
   MemoryStore& store;
   Log& log;
+  bool standby_streams = false;
 };
 
 // Ahead or behind, by between a second and a month.
@@ -55,6 +56,7 @@ class ControllerRun final : private control::Clock, private control::Network, pr
   struct Session {
     std::shared_ptr<Stream> stream;
     std::shared_ptr<simulator::Network::Pipe> pipe;
+    bool stood_by = false;
   };
 
   Time now() const override { return around_.queue.now(); }

@@ -13,11 +13,13 @@ struct Host::Run final : host::Clock {
       : executor(host.agent_executor_),
         alarm(executor, [this] { agent.on_wake(); }),
         controllers(host.around_.network, host.around_.controllers, host.node_),
+        more_controllers(host.around_.network, host.around_.controllers, host.node_),
         peers(std::make_shared<PeerLinks>(PeerLinks::Surroundings{host.around_.network, host.around_.hosts,
                                                                   host.around_.log, host.around_.witnesses, host.node_,
                                                                   host.vms_, host.options_.spec.protocol()})),
         provoker(host.vms_, *peers),
-        agent(host.options_, {*this, controllers, provoker, provoker, observer, host.machine_, host.storage_}) {}
+        agent(host.options_,
+              {*this, controllers, provoker, provoker, observer, host.machine_, host.storage_, &more_controllers}) {}
 
   Time now() const override { return executor.now(); }
   void wake_at(Time time) override { alarm.set(time); }
@@ -25,6 +27,7 @@ struct Host::Run final : host::Clock {
   Executor& executor;
   Alarm alarm;
   ControllerStream controllers;
+  ControllerStream more_controllers;
   std::shared_ptr<PeerLinks> peers;
   host::AckProvoker provoker;
   host::Agent agent;
@@ -53,6 +56,7 @@ void Host::stop_agent() {
   machine_.unlock();
   stop_clone_if_nothing_holds_it_off();
   run_->controllers.disconnect();
+  run_->more_controllers.disconnect();
   run_->peers->abandon();
   run_.reset();
   attempts_.clear();
@@ -166,11 +170,18 @@ void Host::kill_vm(const VmName& vm) {
 void Host::reset_connections() {
   if (!run_) return;
   if (random_.chance(0.8)) run_->peers->reset();
-  if (random_.chance(0.5)) run_->controllers.reset();
+  if (random_.chance(0.5)) {
+    run_->controllers.reset();
+    run_->more_controllers.reset();
+  }
 }
 
 void Host::reset_links() {
   if (run_) run_->peers->reset();
+}
+
+void Host::stall_channel(transport::Channel channel, Duration time) {
+  if (run_) run_->peers->stall(channel, time);
 }
 
 void Host::corrupt_next_chunk(std::function<void()> when_done) {

@@ -70,6 +70,7 @@ class Host final : private model::Observer, private host::Observer {
   void reset_connections();
   // Only those to other hosts.
   void reset_links();
+  void stall_channel(transport::Channel channel, Duration time);
   void corrupt_next_chunk(std::function<void()> when_done);
   // While these are above zero, devices garble their estimates, and new processes may find no memory.
   int garbling = 0;

@@ -3,9 +3,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <ostream>
+#include <span>
 #include <string>
 
 #include "simulation/model/environment.h"
@@ -20,6 +22,8 @@ struct Tracing {
   std::ostream* out = nullptr;
   // Every message too, and not only what came of them.
   bool messages = false;
+  // Findings of these kinds, such as "listing", are passed over, so that the run goes on to whatever follows.
+  std::span<const std::string> ignored;
 };
 
 class Log {
@@ -46,7 +50,7 @@ class Log {
   // `promise` is as in "promise 2", or "progress".
   template <typename... Arguments>
   void violate(std::string_view promise, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    if (violation_ || promise == waived_) return;
+    if (violation_ || promise == waived_ || std::ranges::count(tracing_.ignored, promise) > 0) return;
     std::string text = fmt::format("{}: {}", promise, fmt::format(format, std::forward<Arguments>(arguments)...));
     trace("checker", "VIOLATION {}", text);
     violation_ = std::move(text);

@@ -40,6 +40,7 @@ struct MemoryStore::Caller {
   model::Scheduler& scheduler;
   std::vector<Following> followings;
   bool cut_off = false;
+  Duration lag{};
   // News arrives in order.
   Time last_news;
   // The store's counts when it last connected.
@@ -67,6 +68,7 @@ class MemoryStore::Connection final : public Client {
     store_.announce_to(caller_);
   }
   bool skips_revisions() const override { return store_.skipped_.has_value(); }
+  void set_lag(Duration lag) override { caller_->lag = lag; }
   void set_cut_off(bool cut_off) override {
     caller_->cut_off = cut_off;
     store_.announce_to(caller_);
@@ -215,8 +217,8 @@ void MemoryStore::announce_to(const std::shared_ptr<Caller>& caller) {
   const bool lags = random_.chance(weather.lagging);
   const Time now = scheduler_.now();
   // News that finds the follower still behind is delivered together with the next, as by a fresh listing.
-  const bool relist = caller->last_news > now + weather.latency && random_.chance(0.5);
-  caller->last_news = std::max(caller->last_news, now + (lags ? random_.up_to(weather.lag) : latency()));
+  const bool relist = caller->last_news > now + caller->lag + weather.latency && random_.chance(0.5);
+  caller->last_news = std::max(caller->last_news, now + caller->lag + (lags ? random_.up_to(weather.lag) : latency()));
   caller->scheduler.at(caller->last_news, [this, caller = std::weak_ptr{caller}, writes = log_.size(),
                                            revision = revision_, relist, swaps = swaps_] {
     if (caller.expired() || swaps != swaps_) return;

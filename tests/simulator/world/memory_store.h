@@ -38,6 +38,8 @@ class MemoryStore {
    public:
     // While it is cut off its transactions time out, and its followers hear nothing.
     virtual void set_cut_off(bool cut_off) = 0;
+    // Its followers hear everything this much later.
+    virtual void set_lag(Duration lag) = 0;
   };
 
   // It must outlast its clients, and the tasks that it schedules.

@@ -35,6 +35,7 @@ void Network::carry(Node& from, Node& to, Bytes size, std::function<void(Time)> 
   const Time last_sent = from.sending_until = first_sent + from.rate.time_for(size);
   // The links that follow serve messages in the order that they reach them, which is not known yet.
   queue_.at(first_sent, [this, &from, &to, size, last_sent, then = std::move(then)] {
+    from.sent += size;
     if (is_cut(from, to)) return then(std::max(last_sent, to.receiving_until));
     Time through = last_sent;
     const auto cross = [&](Rate rate, Time& busy_until) {

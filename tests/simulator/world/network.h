@@ -37,6 +37,8 @@ struct Node {
   Time receiving_until{};
   // Null if its rack's is too wide to matter.
   Uplink* uplink = nullptr;
+  // By migrations and tenants alike.
+  Bytes sent;
 };
 
 // Who listens at each address. A server that has gone leaves its node.
@@ -71,6 +73,8 @@ class Network {
     void send(Bytes size, std::function<void()> deliver);
     // Loses the newest few of the messages that are on their way, as when their sender dies.
     void lose_tail();
+    // Nothing arrives until then, as when TCP waits for its retransmission timeout.
+    void stall_until(Time end) { pump_at(resend_at_ = end); }
 
    private:
     struct Message {

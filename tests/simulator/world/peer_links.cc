@@ -32,7 +32,7 @@ LinkId PeerLinks::dial(const HostName& /*peer*/, const std::string& address) {
   Executor& executor = around_.node.executor;
   executor.at(executor.now() + kDialTimeout, [near] {
     const auto self = near.owner.lock();
-    if (!self || !self->ends_.contains(near.link) || self->ends_.at(near.link).up) return;
+    if (!self || !self->ends_.contains(near.link) || self->ends_.at(near.link).up()) return;
     self->hang_up(near.link);
     self->listener_->on_link_down(near.link, "timed out", LinkFailure::kBroken);
   });
@@ -51,8 +51,11 @@ void PeerLinks::hang_up(LinkId link) {
 }
 
 void PeerLinks::send_twice(LinkId link, const peer::Frame& frame) {
-  send_on(link, 0, frame);
-  send_on(link, 1, frame);
+  const auto end = ends_.find(link);
+  if (end == ends_.end()) return;
+  // Every link has this channel from the start.
+  pipe(end->second, 1);
+  for (const auto& [channel, open] : end->second.pipes) send_on(link, channel, frame);
 }
 
 void PeerLinks::send_chunk(LinkId link, transport::Channel channel, peer::Frame frame) {
@@ -61,6 +64,11 @@ void PeerLinks::send_chunk(LinkId link, transport::Channel channel, peer::Frame 
   if (end == ends_.end()) return;
   auto payload = is_padding(frame.chunk()) ? model::Payload{} : around_.vms.payload(VmName{frame.vm()}, frame.chunk());
   const Bytes size{frame.chunk().bytes()};
+  end->second.retransmitted +=
+      Bytes{static_cast<uint64_t>(size.real() * (around_.node.loss + end->second.far_node->loss))};
+  if (frame.chunk().number() != 0 && end->second.version < transport::kRepeatsSince) {
+    around_.log.violate("misuse", "{} sent a numbered chunk to a legacy peer", around_.node.name);
+  }
   if (!is_padding(frame.chunk())) {
     around_.witnesses.tell(&Witness::on_state_sent, Place{HostName{around_.node.name}, VmName{frame.vm()}}, size);
   }
@@ -80,6 +88,10 @@ void PeerLinks::reset() {
   }
 }
 
+void PeerLinks::stall(transport::Channel channel, Duration time) {
+  for (auto& [link, end] : ends_) pipe(end, channel).stall_until(around_.node.executor.now() + time);
+}
+
 void PeerLinks::abandon() {
   while (!ends_.empty()) hang_up(ends_.begin()->first);
 }
@@ -87,7 +99,7 @@ void PeerLinks::abandon() {
 void PeerLinks::accept(const Handle& dialler, Node& from, v1::Protocol theirs, Handle& accepted) {
   accepted = {weak_from_this(), LinkId{++last_link_.value}};
   End& end = ends_[accepted.link] = {.far_node = &from, .far = std::make_shared<Handle>(dialler)};
-  const auto version = static_cast<uint32_t>(std::min(theirs, around_.protocol));
+  const auto version = transport::newest_version(std::min(theirs, around_.protocol));
   pipe(end, 0).send([dialler, version] {
     if (const auto peer = dialler.owner.lock()) peer->come_up(dialler.link, version);
   });
@@ -97,7 +109,7 @@ void PeerLinks::accept(const Handle& dialler, Node& from, v1::Protocol theirs, H
 void PeerLinks::come_up(LinkId link, uint32_t version) {
   const auto end = ends_.find(link);
   if (end == ends_.end()) return;
-  end->second.up = true;
+  end->second.version = version;
   listener_->on_link_up(link, HostName{end->second.far_node->name}, version);
 }
 
@@ -113,21 +125,34 @@ void PeerLinks::send_on(LinkId link, transport::Channel channel, const peer::Fra
   });
 }
 
-void PeerLinks::receive(LinkId link, transport::Channel channel, const peer::Frame& frame, model::Payload payload) {
+void PeerLinks::receive(LinkId link, transport::Channel channel, peer::Frame frame, model::Payload payload) {
   const auto end = ends_.find(link);
-  if (end == ends_.end() || !end->second.up) return;
+  if (end == ends_.end() || !end->second.up()) return;
+  if (frame.has_quieted()) around_.log.reach("chunk", "held back for a pause");
   around_.log.trace_message(end->second.far_node->name, around_.node.name, frame);
-  if (frame.has_chunk() && !is_padding(frame.chunk())) {
-    const auto admitted = admitted_.find(VmName{frame.vm()});
-    if (admitted != admitted_.end() && admitted->second == std::pair{link, AttemptNumber{frame.attempt()}}) {
-      if (on_corrupting) {
-        payload.token = model::mix(payload.token, 1);
-        std::exchange(on_corrupting, nullptr)();
-      }
-      around_.vms.land(admitted->first, frame.chunk(), payload);
+  // A connection goes both ways.
+  pipe(end->second, channel);
+  if (frame.has_chunk() && !is_padding(frame.chunk())) land(link, frame, std::move(payload));
+  listener_->on_frame(link, channel, frame);
+}
+
+// As transport::Landing does.
+void PeerLinks::land(LinkId link, peer::Frame& frame, model::Payload payload) {
+  const auto admitted = admitted_.find(VmName{frame.vm()});
+  Admission* admission = admitted == admitted_.end() ? nullptr : &admitted->second;
+  const bool wanted = admission && admission->link == link && admission->attempt.is(frame.attempt());
+  if (const uint32_t number = frame.chunk().number(); number != 0) {
+    if (!wanted || !admission->landed.insert(number).second) {
+      around_.log.reach("chunk", wanted ? "copy lost the race" : "copy came after the revoke");
+      return make_padding(*frame.mutable_chunk());
     }
   }
-  listener_->on_frame(link, channel, frame);
+  if (!wanted) return;
+  if (on_corrupting) {
+    payload.token = model::mix(payload.token, 1);
+    std::exchange(on_corrupting, nullptr)();
+  }
+  around_.vms.land(admitted->first, frame.chunk(), payload);
 }
 
 Network::Pipe& PeerLinks::pipe(End& end, transport::Channel channel) {

@@ -124,6 +124,13 @@ void Records::on_write(std::string_view key, const store::Entry* entry) {
   } else if (entry && key.starts_with(control::keys::kDrain)) {
     const auto before = std::exchange(drains[name], decode<cluster::DrainRecord>(*entry));
     on_drain(before, drains[name]);
+  } else if (entry && key.starts_with(control::keys::kRollout)) {
+    rollout = decode<cluster::RolloutRecord>(*entry);
+    log_.reach("rollout", v1::Rollout::State_Name(rollout->rollout().state()));
+    log_.trace("store", "rollout {} in round {}", v1::Rollout::State_Name(rollout->rollout().state()),
+               rollout->round());
+  } else if (key.starts_with(control::keys::kRolloutStep)) {
+    on_step(name, entry ? decode<cluster::RolloutStepRecord>(*entry) : cluster::RolloutStepRecord{});
   } else if (entry && key.starts_with(control::keys::kJournal)) {
     const auto written = decode<journal::Entry>(*entry);
     witnesses_.tell(&Witness::on_journal, journal_of(key), &written);
@@ -169,6 +176,13 @@ void Records::on_cordon(const std::string& name, const store::Entry* entry) {
   }
   const cluster::CordonRecord& record = cordons[name] = decode<cluster::CordonRecord>(*entry);
   log_.trace("store", "cordon {} of {} on [{}]", name, record.cordon().owner(), fmt::join(record.hosts(), ", "));
+}
+
+void Records::on_step(const std::string& host, const cluster::RolloutStepRecord& step) {
+  const auto before = std::exchange(steps[host], step);
+  log_.reach("step", v1::RolloutHost::State_Name(step.state()));
+  if (log_.traces()) log_.trace("store", "step of {}: {}", host, step.ShortDebugString());
+  witnesses_.tell(&Witness::on_rollout_step, host, before, step);
 }
 
 void Records::on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "tests/simulator/world/log.h"
@@ -37,6 +38,9 @@ class Records {
   std::map<std::string, v1::Migration> migrations;
   std::map<std::string, cluster::DrainRecord> drains;
   std::map<std::string, cluster::CordonRecord> cordons;
+  // No trial has more than one. Its steps are by host.
+  std::optional<cluster::RolloutRecord> rollout;
+  std::map<std::string, cluster::RolloutStepRecord> steps;
   // The migrations whose destination an operator chose.
   std::set<std::string> pinned;
   // By idempotency key.
@@ -48,6 +52,7 @@ class Records {
   void on_vm(const cluster::VmRecord& before, const cluster::VmRecord& after);
   void on_migration(const v1::Migration& before, const v1::Migration& after);
   void on_cordon(const std::string& name, const store::Entry* entry);
+  void on_step(const std::string& host, const cluster::RolloutStepRecord& step);
   void on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after);
 
   const Witnesses& witnesses_;

@@ -33,6 +33,8 @@ struct Fleet {
   // Endless flows of tenants', each from the host of the first number to that of the second.
   std::vector<std::pair<size_t, size_t>> tenant_flows;
   uint32_t controllers = 1;
+  // As in a large fleet.
+  bool standby_streams = false;
   Network::Shape network;
   Duration store_latency = 1ms;
   transport::Tuning tuning;

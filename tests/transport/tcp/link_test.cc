@@ -46,7 +46,7 @@ TEST_F(Negotiation, RefusesAnUnknownVersionAsIncompatible) {
   a.dial(b);
   run_until([&] { return !a.downs.empty(); });
   EXPECT_EQ(a.downs[0].failure, LinkFailure::kIncompatible);
-  EXPECT_THAT(a.downs[0].why, HasSubstr("b speaks only 1 and 2"));
+  EXPECT_THAT(a.downs[0].why, HasSubstr("b speaks only 1, 2, 3"));
   EXPECT_THAT(b.ups, IsEmpty());
 }
 
@@ -102,6 +102,19 @@ TEST_F(Dial, GivesUpOnALinkWhoseLaterChannelIsNeverAnswered) {
   a.peers.send_chunk(link, 2, padding);
   run_until([&] { return !a.downs.empty(); });
   EXPECT_THAT(a.downs[0].why, HasSubstr("no answer on channel 2"));
+}
+
+// Its listener's backlog is full, so the kernel drops the SYN and sends the next a second later.
+TEST_F(Dial, GivesAChannelLongerToConnectThanItMayLaterStall) {
+  TcpOptions options = options_for("a");
+  options.certificates.clear();
+  options.longest_stall = 100ms;
+  TestHost& a = add_host(options);
+  boost::asio::ip::tcp::acceptor door{io_, {boost::asio::ip::address_v4::loopback(), 0}};
+  door.listen(/*backlog=*/0);
+  a.peers.dial(HostName{"b"}, "127.0.0.1:" + std::to_string(door.local_endpoint().port()));
+  io_.run_for(1500ms);
+  EXPECT_THAT(a.downs, IsEmpty());
 }
 
 // With TLS and without. `a` has 16 MiB of random memory, and `b` has as much of zeros.
@@ -170,6 +183,19 @@ TEST_P(Link, SendsTwiceOnTwoConnections) {
   await_frames(a, 2);
   for (const TestHost* host : {&a, &b}) {
     EXPECT_THAT((std::array{host->frames[0].channel, host->frames[1].channel}), UnorderedElementsAre(0, 1));
+  }
+}
+
+TEST_P(Link, SendsAGrantOnEveryConnectionThatIsOpen) {
+  a.peers.send_chunk(link, 3, chunk({0, 1}));
+  await_frames(b, 1);
+  b.frames.clear();
+  a.peers.send_twice(link, ping(1));
+  b.peers.send_twice(b.ups[0].link, ping(2));
+  for (const TestHost* host : {&a, &b}) {
+    await_frames(*host, 3);
+    const auto& frames = host->frames;
+    EXPECT_THAT((std::array{frames[0].channel, frames[1].channel, frames[2].channel}), UnorderedElementsAre(0, 1, 3));
   }
 }
 

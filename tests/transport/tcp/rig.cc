@@ -35,6 +35,26 @@ TestHost::TestHost(boost::asio::io_context& io, const TcpOptions& options)
 RogueConnection::RogueConnection(uint16_t port, TlsSession tls)
     : stream_(Socket::connect({boost::asio::ip::address_v4::loopback(), port}, ""), std::move(tls)) {}
 
+void RogueConnection::send_all_but(size_t late, std::string_view bytes, const std::function<void()>& meanwhile) {
+  // The stream writes to a socket pair for a moment, to show what it would put on the wire.
+  const int socket = stream_.socket().descriptor();
+  std::array<int, 2> pair{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, pair.data()), 0);
+  const Descriptor in{pair[0]};
+  const Descriptor out{pair[1]};
+  const Descriptor real{::dup(socket)};
+  ::dup2(in.get(), socket);
+  ASSERT_EQ(stream_.write(std::as_bytes(std::span{bytes})), bytes.size());
+  stream_.socket().flush();
+  ::dup2(real.get(), socket);
+
+  std::string wire(2 * bytes.size(), '\0');
+  const size_t early = static_cast<size_t>(::recv(out.get(), wire.data(), wire.size(), 0)) - late;
+  ::send(socket, wire.data(), early, 0);
+  meanwhile();
+  ::send(socket, &wire[early], late, 0);
+}
+
 void RogueConnection::step() try {
   if (!ended.empty()) return;
   if (reads) stream_.socket().receive();

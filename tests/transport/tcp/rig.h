@@ -79,6 +79,8 @@ class RogueConnection {
 
   void send(std::string_view bytes) { unsent_ += bytes; }
   void send(const peer::Frame& frame) { append_header(frame, unsent_); }
+  // The last `late` bytes on the wire are sent only after `meanwhile`, even if they are part of a TLS record.
+  void send_all_but(size_t late, std::string_view bytes, const std::function<void()>& meanwhile);
   void step();
 
   bool reads = true;

@@ -2,11 +2,11 @@
 
 import inspect
 
-from . import api, caps, copies, cordons, drains, gate, guests, haste, migrations
+from . import api, caps, copies, cordons, drains, gate, guests, haste, migrations, room
 
 RULES = {
     name: rule
-    for module in (gate, copies, haste, guests, migrations, drains, cordons, caps, api)
+    for module in (gate, copies, haste, guests, migrations, room, drains, cordons, caps, api)
     for name, rule in vars(module).items()
     if inspect.isgeneratorfunction(rule) and not name.startswith("_")
 }

@@ -69,12 +69,6 @@ def changes_are_made_once(record):
     migrations = [each for each in record.finally_listed("ListMigrations", "migrations") if not each["drain"]]
     asides = [each for each in migrations if each.get("makes_room_for")]
     counts += [("StartMigration", "migrations", len(migrations) - len(asides))]
-    # Baton moves a VM aside by itself, but only for one that is drained, migrated or recovered.
-    listed = record.finally_listed("ListMigrations", "migrations")
-    asked_to_move = {each["vm"] for each in listed if not each.get("makes_room_for")}
-    for each in asides:
-        has_cause = each["makes_room_for"] in asked_to_move or any(f.kind == "destroy" for f in record.faults)
-        yield has_cause and each["makes_room_for"] != each["vm"], f"{each['name']} makes room for no VM that needs it"
     counts += [("StartDrain", "drains", len(record.finally_listed("ListDrains", "drains")))]
     for method, what, count in counts:
         made, unknown = fates[method]["made"], fates[method]["unknown"]

@@ -3,6 +3,7 @@
 import collections
 
 from ..record import AFTERMATH_S, CRASHES
+from . import room
 
 # docs/runner.md: how late a pause may begin, and a migration be reported, after its deadline.
 _PAUSE_GRACE_S = 1
@@ -90,7 +91,7 @@ def reasons_are_true(record):
             "REASON_NONE": False,
             # An undrain cancels too.
             "REASON_CANCELLED": migration["drain"]
-            or migration.get("makes_room_for")
+            or (migration.get("makes_room_for") and room.may_be_called_off(record, migration, report.t))
             or record.first_sent("CancelMigration", name=name) < report.t,
             "REASON_PEER_LOST": struck,
             "REASON_CHECKSUM": any(fault.kind == "corrupt" for fault in struck),

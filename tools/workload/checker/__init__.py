@@ -4,7 +4,7 @@ Each rule is a generator of violations, in words. `timeline` first joins the eve
 and faults.
 """
 
-from . import clients, expectations, figures, gate, hollow, limits, outcomes, ownership
+from . import clients, expectations, figures, gate, hollow, limits, outcomes, ownership, real_guests, rollouts
 from .timeline import Timeline
 
 _RULES = (
@@ -34,8 +34,13 @@ _RULES = (
     ("expect", expectations.drains_move_all_that_can_move),
     ("expect", expectations.final_reasons_are_not_retried),
     ("expect", expectations.cordoned_hosts_receive_nothing),
+    ("connections", real_guests.connections_survive),
     ("limits", limits.hosts_keep_to_their_limits),
+    ("rollout", rollouts.ready_hosts_are_empty),
+    ("rollout", rollouts.windows_are_kept),
+    ("rollout", rollouts.every_host_is_maintained_once),
     ("guest lost", expectations.guests_lose_little),
+    ("tenants", expectations.tenants_keep_their_share),
 )
 
 

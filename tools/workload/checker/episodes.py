@@ -15,7 +15,7 @@ _DELAY_AFTERMATH_S = 10.0
 @dataclass
 class Fault:
     kind: str
-    hosts: list
+    hosts: set
     vm: str | None
     began: float
     healed: float = math.inf
@@ -41,7 +41,7 @@ class Fault:
         if self.kind == "hang_device" and vm != self.vm:
             return False
         if self.kind in schema.PAIR_FAULTS:
-            return {source, destination} == set(self.hosts)
+            return {source, destination} == self.hosts
         return source in self.hosts or destination in self.hosts
 
 
@@ -137,6 +137,8 @@ class Drain:
     hosts: set
     asked: float
     at_s: float
+    # When its last host was asked for.
+    last_asked: float
     # Its `drain_over` event.
     over: dict | None = None
     # When the first of its hosts was undrained.

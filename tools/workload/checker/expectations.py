@@ -3,6 +3,7 @@
 import collections
 
 from .. import schema
+from . import floor, tenants
 from .figures import percentile
 
 _MOST_GUEST_LOST_MS = 1000
@@ -69,7 +70,7 @@ def _drains_that_ran_their_course(timeline):
 def _tries_by_vm(timeline, drain):
     tries = collections.defaultdict(list)
     for migration in sorted(timeline.reported, key=lambda migration: migration.ended):
-        if migration.report["drain"] == drain.name:
+        if timeline.drain_of(migration) is drain:
             tries[migration.vm.name].append(migration)
     return tries
 
@@ -90,8 +91,8 @@ def _why_it_should_have_moved(drain, vm, tries):
 def cordoned_hosts_receive_nothing(timeline):
     for drain in timeline.drains.values():
         for attempt in timeline.attempts.values():
-            cordoned = attempt.destination in drain.hosts and drain.asked < attempt.began < drain.undrained
-            if cordoned and timeline.unexcused_s(drain.asked, attempt.began) > _CORDONING_S:
+            cordoned = attempt.destination in drain.hosts and drain.last_asked < attempt.began < drain.undrained
+            if cordoned and timeline.unexcused_s(drain.last_asked, attempt.began) > _CORDONING_S:
                 yield f"{attempt.label} began towards {attempt.destination}, which {drain.name} had cordoned"
 
 
@@ -99,3 +100,9 @@ def guests_lose_little(timeline):
     lost_ms = percentile([migration.guest_lost_ms for migration in timeline.counted_for_guest_loss()], 99)
     if lost_ms is not None and lost_ms > _MOST_GUEST_LOST_MS:
         yield f"guests lost {lost_ms:.0f} ms (p99) a migration to pauses and throttling, over {_MOST_GUEST_LOST_MS}"
+
+
+def tenants_keep_their_share(timeline):
+    kept = tenants.goodput_kept(timeline.events["tenants"], floor.scored_drains(timeline))
+    if kept is not None and kept < schema.LEAST_TENANTS_KEPT:
+        yield f"tenants kept {kept:.3f} of their goodput, under {schema.LEAST_TENANTS_KEPT}"

@@ -4,7 +4,7 @@ import collections
 import itertools
 import math
 
-from . import control_plane, floor, forecasts, tenants
+from . import complaints, control_plane, floor, forecasts, real_guests, rollouts, tenants
 
 
 def percentile(values, rank):
@@ -29,13 +29,10 @@ def compute(timeline):
         "time_left_error": _rounded(forecasts.worst_error(timeline)),
         "time_left_given": _rounded(forecasts.share_given(timeline)),
         "bottleneck": forecasts.usual_bottleneck(timeline),
-        "tenants_kept": _rounded(tenants.goodput_kept(timeline, drains)),
+        "tenants_kept": _rounded(tenants.goodput_kept(timeline.events["tenants"], drains)),
         "attempts_lost": _attempts_lost(timeline),
-        # These four belong to rollouts and real guests, which the runner does not support yet.
-        "rollout_s": None,
-        "rollout_over_floor": None,
-        "moves_per_vm": None,
-        "blackout_ms": _spread([]),
+        **rollouts.figures(timeline),
+        "blackout_ms": _spread(real_guests.blackouts_ms(timeline)),
         "pause_ms": _spread(pause.ms for pause in pauses),
         "pause_without_fault_ms": _spread(pause.ms for pause in pauses if not pause.own_faults),
         # On one clock, and so the figure to trust across machines. It includes the trip of the destination's reply.
@@ -50,6 +47,9 @@ def compute(timeline):
         "stale_acks": sum(not ack["accepted"] for ack in timeline.events["ack"]) + hollow_stale_acks,
         "faults": len(timeline.faults),
         "faults_missed": len(timeline.events["missed"]),
+        "errors_logged": len(timeline.events["logged_error"]),
+        "unexplained_errors": list(complaints.unexplained_errors(timeline)),
+        "sound_hosts_called_unreachable": complaints.sound_hosts_called_unreachable(timeline),
         **_cost(timeline, completed),
         "peak_rss_mib": {"agent": _peak_rss(timeline, "host"), "controller": _peak_rss(timeline, "controller")},
         "control_plane": control_plane.compute(timeline),

@@ -1,4 +1,4 @@
-"""No host ever holds more than its vm_slots, memory_gib and device_slots allow."""
+"""No host ever holds more than its vm_slots, memory_gib and device_slots allow, nor two VMs of a group with `spread`."""
 
 import collections
 import heapq
@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from .. import schema
+from ..plan import Vm
 from .timeline import Timeline
 
 _RUNS = ("run", "hollow_run")
@@ -13,16 +14,21 @@ _ENDS = ("gave_up", "hollow_stop", "hollow_exit")
 
 
 def hosts_keep_to_their_limits(timeline: Timeline) -> Iterator[str]:
-    """A VM counts on a destination from precopy on, and on its source until that gives it up."""
+    for event, held in holdings(timeline):
+        if "vm" in event and (excess := timeline.plan.hosts[event["host"]].excess(held)):
+            yield f"with {event['vm']}, {event['host']} had {excess} at t={event['t']:.3f}"
+
+
+def holdings(timeline: Timeline) -> Iterator[tuple[dict[str, Any], list[Vm]]]:
+    """What a host holds whenever it may have gained a VM, or is about to be maintained. A VM counts on a destination
+    from precopy on, and on its source until that gives it up."""
     plan = timeline.plan
     running, arriving = _Whereabouts(), _Whereabouts()
-    kinds = (timeline.events[kind] for kind in (*_RUNS, *_ENDS, "attempt", "attempt_over", "fault"))
+    kinds = (timeline.events[kind] for kind in (*_RUNS, *_ENDS, "attempt", "attempt_over", "fault", "maintain"))
     for event in heapq.merge(*kinds, key=lambda event: float(event["t"])):
-        if _adds_a_vm(event, running, arriving) and event["host"] in plan.hosts:
+        if (event["ev"] == "maintain" or _adds_a_vm(event, running, arriving)) and event["host"] in plan.hosts:
             host = event["host"]
-            held = (plan.vms[vm] for vm in running.on[host] | arriving.on[host] if vm in plan.vms)
-            if excess := plan.hosts[host].excess(held):
-                yield f"with {event['vm']}, {host} had {excess} at t={event['t']:.3f}"
+            yield event, [plan.vms[vm] for vm in sorted(running.on[host] | arriving.on[host]) if vm in plan.vms]
 
 
 class _Whereabouts:

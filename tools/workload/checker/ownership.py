@@ -30,7 +30,7 @@ def runs_have_a_cause(timeline):
             if run["ev"] == "stop":
                 continue
             what = f"{vm} ran on {run['host']} from {run['from']} {timeline.at(run['t'])}"
-            if run["from"] in ("checkpoint", "replay"):
+            if run["from"] in ("checkpoint", "replay", "restart"):
                 if timeline.crashed_after(before) > run["t"] + timeline.clock_error_s:
                     yield f"{what}, but no crash had taken its copy on {before['host']}"
             elif run["from"] == "resume" and stop:
@@ -68,6 +68,9 @@ def runs_go_on_from_identical_state(timeline):
             caught_up = run["from"] == "resume" and "expected" in run
             if run["from"] == "boot":
                 yield f"{what}, blank, although it had run before"
+            elif run["from"] == "restart":
+                if not timeline.plan.vms[vm].is_real_guest:
+                    yield f"{what}, although only a real guest may lose its memory"
             elif caught_up or run["from"] in ("checkpoint", "replay"):
                 if run["digest"] != run.get("expected"):
                     yield f"{what}, but the reference has {run.get('expected')}"

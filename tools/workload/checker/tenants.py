@@ -5,9 +5,8 @@ import bisect
 from .. import schema
 
 
-def goodput_kept(timeline, drains):
+def goodput_kept(samples, drains):
     """In the drain that cost them most. None without tenants' flows, or without a drain."""
-    samples = timeline.events["tenants"]
     shares = []
     for drain in drains:
         if before := _goodput(samples, drain.asked - schema.TENANT_BASELINE_S, drain.asked):

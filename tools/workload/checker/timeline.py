@@ -15,6 +15,7 @@ class Timeline:
         self.attempts = {}
         self.pauses = []
         self.drains = {}
+        self._drain_of_part = {}
         # By VM: its `run` and `stop` events.
         self.lives = collections.defaultdict(list)
         self.arrivals = collections.defaultdict(list)
@@ -25,6 +26,8 @@ class Timeline:
         self._migrations = {}
         self._latest_attempt = {}
         self._open_pause = {}
+        # By the id of a `stop` event: the destination whose crash may take that copy.
+        self._lost_with = {}
         for event in events:
             self.events[event["ev"]].append(event)
             if handler := getattr(self, f"_on_{event['ev']}", None):
@@ -50,16 +53,28 @@ class Timeline:
         return next((each.host for each in reversed(self.arrivals[vm.name]) if each.t <= t), vm.host.name)
 
     def crashed_after(self, event):
-        """When the host of that event next crashed, if ever."""
-        crashes = (fault for fault in self.faults if fault.kind in schema.CRASHES and event["host"] in fault.hosts)
+        """When the host of that event next crashed, if ever. A real guest's paused copy is lost too if its destination
+        crashes after it has given up, and the guest then restarts."""
+        hosts = {event["host"], self._lost_with.get(id(event))}
+        crashes = (fault for fault in self.faults if fault.kind in schema.CRASHES and not hosts.isdisjoint(fault.hosts))
         return min((fault.began for fault in crashes if fault.began >= event["t"]), default=math.inf)
 
     def excused_delay_s(self, start, end):
         """How much the faults, wherever they struck, may have added to a wait from `start` to `end`."""
         return sum(fault.excused_delay_s(start - self.clock_error_s, end) for fault in self._excusing_faults)
 
+    def lately_struck(self, nodes, t):
+        """Whether a fault of one of those nodes was in force then, or had only just healed."""
+        faults = (fault for fault in self._excusing_faults if not fault.hosts.isdisjoint(nodes))
+        return any(fault.excused_delay_s(t - self.clock_error_s, t + self.clock_error_s) for fault in faults)
+
     def unexcused_s(self, start, end):
         return end - start - self.excused_delay_s(start, end)
+
+    def drain_of(self, migration):
+        """The drains of an action with `each_host` are parts of one."""
+        name = migration.report["drain"]
+        return self.drains.get(self._drain_of_part.get(name, name))
 
     def drained_at(self, drain, vm):
         """When the VM had to be off the drain's hosts.
@@ -101,7 +116,7 @@ class Timeline:
         pairs = {(attempt.source, attempt.destination) for attempt in migration.attempts}
         if report := migration.report:
             pairs.add((report["source"], report["destination"]))
-            drain = self.drains.get(report["drain"])
+            drain = self.drain_of(migration)
             migration.cancelled |= bool(drain) and drain.undrained <= migration.ended
         started, ended = migration.started - self.clock_error_s, migration.ended + self.clock_error_s
         own = [each for each in self._excusing_faults if any(each.hits(migration.vm.name, *pair) for pair in pairs)]
@@ -110,7 +125,7 @@ class Timeline:
             pause.own_faults = [fault for fault in own if pause.felt(fault, self.clock_error_s)]
 
     def _on_fault(self, event):
-        self._faults[event["id"]] = Fault(event["kind"], event["hosts"], event.get("vm"), event["t"])
+        self._faults[event["id"]] = Fault(event["kind"], set(event["hosts"]), event.get("vm"), event["t"])
         if event["kind"] in schema.DEATHS:
             for attempt in self._latest_attempt.values():
                 if attempt.source in event["hosts"] or attempt.destination in event["hosts"]:
@@ -162,6 +177,11 @@ class Timeline:
         self.arrivals[event["vm"]].append(Arrival(event["t_all"], event["host"]))
         if pause := self._open_pause.pop(event["vm"], None):
             pause.run = event
+            if event["from"] == "restart" and pause.attempt and self._gave_up_in(pause):
+                self._lost_with[id(pause.stop)] = pause.attempt.destination
+
+    def _gave_up_in(self, pause):
+        return any(each["vm"] == pause.stop["vm"] and each["t"] >= pause.stop["t"] for each in self.events["gave_up"])
 
     def _on_hollow_run(self, event):
         """No report tells of a recovery on another host, which follows a fence."""
@@ -194,7 +214,9 @@ class Timeline:
             self._migration(event["migration"]).retunes.append(event)
 
     def _on_drain(self, event):
-        self.drains[event["drain"]] = Drain(event["drain"], set(event["hosts"]), event["t"], event["at_s"])
+        name, last_asked = event["drain"], event.get("t_all", event["t"])
+        self.drains[name] = Drain(name, set(event["hosts"]), event["t"], event["at_s"], last_asked)
+        self._drain_of_part |= dict.fromkeys(event.get("parts", ()), name)
 
     def _on_drain_over(self, event):
         self.drains[event["drain"]].over = event

@@ -12,6 +12,7 @@ from .api import Refused
 
 _POLL_S = 0.1
 _FORECAST_EVERY_S = 0.45
+_CALLS_AT_ONCE = 16
 # The API takes no more than these, and no run would notice the difference.
 _LONGEST_PAUSE_MS = 600_000
 _LONGEST_DEADLINE_S = 7 * 24 * 3600
@@ -24,13 +25,14 @@ def _budget(ms):
 
 
 class Operator:
-    def __init__(self, plan, api, reports, history, inspector, restore):
+    def __init__(self, plan, api, reports, history, inspector, restore, rollouts):
         self._plan = plan
         self._api = api
         self._reports = reports
         self._history = history
         self._inspector = inspector
         self._restore = restore
+        self._rollouts = rollouts
         self._settings = progress_pb.Settings(
             pause_budget_ms=_budget(plan.workload.pause_budget_ms),
             deadline_ms=math.ceil(min(plan.workload.deadline_s, _LONGEST_DEADLINE_S) * 1000),
@@ -60,6 +62,8 @@ class Operator:
                         await self._drain(action)
                     case schema.Undrain():
                         await self._undrain(action)
+                    case schema.Rollout():
+                        self._tasks.create_task(await self._rollouts.start(action, number, self._settings))
                     case schema.Migrate():
                         self._tasks.create_task(self._migrate(action, draws, clock))
                     case schema.Cancel():
@@ -76,34 +80,50 @@ class Operator:
 
     async def _drain(self, action):
         hosts = [host.name for host in self._plan.hosts_of(action.drain, action.hosts)]
-        request = pb.StartDrainRequest(
-            selector=pb.HostSelector(hosts=hosts),
-            limits=pb.DrainLimits(parallel=action.parallel, at_once=action.at_once and action.parallel > 0),
-            settings=self._settings,
-        )
         await self._inspector.record_sizes(hosts)
-        asked = time.monotonic()
-        drain = await self._api.call("StartDrain", request, timeout_s=5)
-        self._history.record("drain", t=asked, drain=drain.name, hosts=hosts, at_s=action.at_s)
-        self._tasks.create_task(self._follow(drain))
+        calling, asked = asyncio.Semaphore(_CALLS_AT_ONCE), []
 
-    async def _follow(self, drain):
-        forecast_due = 0
-        while drain.state in (pb.Drain.RUNNING, pb.Drain.PAUSED):
-            self.unfinished_drains[drain.name] = drain
-            if time.monotonic() >= forecast_due:
-                forecast_due = time.monotonic() + _FORECAST_EVERY_S
-                self._record_forecast(drain)
-            await asyncio.sleep(_POLL_S)
-            drain = await self._api.call("GetDrain", pb.GetRequest(name=drain.name))
-        self.unfinished_drains.pop(drain.name, None)
+        async def start(names):
+            request = pb.StartDrainRequest(
+                selector=pb.HostSelector(hosts=names),
+                limits=pb.DrainLimits(parallel=action.parallel, at_once=action.at_once and action.parallel > 0),
+                settings=self._settings,
+            )
+            async with calling:
+                asked.append(time.monotonic())
+                return await self._api.call("StartDrain", request, timeout_s=5)
+
+        parts = await asyncio.gather(*map(start, [[host] for host in hosts] if action.each_host else [hosts]))
+        more = {"t_all": asked[-1], "parts": [part.name for part in parts]} if action.each_host else {}
+        self._history.record("drain", t=asked[0], drain=parts[0].name, hosts=hosts, at_s=action.at_s, **more)
+        self._tasks.create_task(self._follow(parts))
+
+    async def _follow(self, parts):
+        """One at a time, so that a thousand drains are no more load than one. The history has them as one."""
+        ended = [await self._until_over(part, record_forecasts=len(parts) == 1) for part in parts]
+        # Any other state outranks FINISHED, and one that nobody expects outranks INCOMPLETE.
+        states = {drain.state for drain in ended}
+        state = max(states, key=lambda each: (each != pb.Drain.FINISHED, each != pb.Drain.INCOMPLETE))
         self._history.record(
             "drain_over",
-            drain=drain.name,
-            state=pb.Drain.State.Name(drain.state).lower(),
-            blocked={blocker.vm: reason_name(blocker.failure) for blocker in drain.blockers},
-            unlisted=max(0, drain.vms_blocked - len(drain.blockers)),
+            drain=parts[0].name,
+            state=pb.Drain.State.Name(state).lower(),
+            blocked={blocker.vm: reason_name(blocker.failure) for drain in ended for blocker in drain.blockers},
+            unlisted=sum(max(0, drain.vms_blocked - len(drain.blockers)) for drain in ended),
         )
+
+    async def _until_over(self, drain, record_forecasts):
+        forecast_due = 0
+        for poll in itertools.count():
+            if drain.state not in (pb.Drain.RUNNING, pb.Drain.PAUSED):
+                self.unfinished_drains.pop(drain.name, None)
+                return drain
+            self.unfinished_drains[drain.name] = drain
+            if record_forecasts and time.monotonic() >= forecast_due:
+                forecast_due = time.monotonic() + _FORECAST_EVERY_S
+                self._record_forecast(drain)
+            await asyncio.sleep(_POLL_S if poll else 0)
+            drain = await self._api.call("GetDrain", pb.GetRequest(name=drain.name))
 
     def _record_forecast(self, drain):
         self._history.record(

@@ -1,4 +1,8 @@
-"""The workload's `api_clients`: each makes 10 get and list calls a second on its own connection, Zipf over VMs."""
+"""The workload's `api_clients`: each makes 10 get and list calls a second on its own connections, Zipf over VMs.
+
+A call is sent when it is due, whether or not the last has been answered, and its time counts from then. So a stall
+shows in every call that it holds up.
+"""
 
 import asyncio
 import itertools
@@ -27,6 +31,7 @@ async def start(fleet):
         "seed": plan.workload.seed,
         "endpoints": fleet.controller_endpoints,
         "credentials": fleet.operator_credentials,
+        "hedge_s": plan.workload.api_hedge_ms / 1000,
         "history_path": fleet.paths.history,
     }
     return [await Worker.start(__name__, clients=list(clients[i::count]), **settings) for i in range(count)]
@@ -47,18 +52,25 @@ def _calls(draws, vms, popularity):
         )
 
 
-async def _client(finishing, api, calls, history, due):
-    while not await sleep_unless(finishing, due - time.monotonic()):
+async def _client(finishing, api, calls, history, due, hedge_s):
+    answered = []
+
+    async def call(method, request, due):
         try:
-            await api.call(*next(calls), timeout_s=1)
+            await (api.read(method, request, hedge_s, timeout_s=1) if hedge_s else api.call(method, request, 1))
+            answered.append((round(due, 3), round((time.monotonic() - due) * 1000, 2)))
         except Refused as refusal:
             history.record("trouble", what=f"an API client's {refusal}")
-        due = max(due + 1 / _CALLS_S, time.monotonic())
-    history.record("api_calls", client="reader", ms=api.latencies_ms)
+
+    async with asyncio.TaskGroup() as tasks:
+        while not await sleep_unless(finishing, due - time.monotonic()):
+            tasks.create_task(call(*next(calls), due))
+            due += 1 / _CALLS_S
+    history.record("api_calls", client="reader", due=[t for t, _ in answered], ms=[ms for _, ms in answered])
     await api.close()
 
 
-async def _main(finishing, clients, vms, seed, endpoints, credentials, history_path):
+async def _main(finishing, clients, vms, seed, endpoints, credentials, history_path, hedge_s):
     history = History(history_path)
     popularity = list(itertools.accumulate(zipf_weights(len(vms), 1)))
     async with asyncio.TaskGroup() as tasks:
@@ -66,7 +78,7 @@ async def _main(finishing, clients, vms, seed, endpoints, credentials, history_p
             draws = random.Random(f"{seed} api client {number}")
             api = Api(endpoints, credentials, first=number)
             first_due = time.monotonic() + draws.random() / _CALLS_S
-            tasks.create_task(_client(finishing, api, _calls(draws, vms, popularity), history, first_due))
+            tasks.create_task(_client(finishing, api, _calls(draws, vms, popularity), history, first_due, hedge_s))
 
 
 if __name__ == "__main__":

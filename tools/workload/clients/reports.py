@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import threading
 import time
 
 import grpc
@@ -41,26 +42,43 @@ class Reports:
         for migration in await self._api.list("ListMigrations", pb.ListMigrationsRequest()):
             self.on_migration(migration)
 
-    def on_migration(self, migration):
+    def on_migration(self, migration, seen=None):
+        seen = seen or time.monotonic()
         if migration.state not in _ENDS:
             known = self.unfinished.get(migration.name, migration)
             if migration.name not in self._ended and migration.state >= known.state:
                 self.unfinished[migration.name] = migration
                 if migration.started_at:
-                    self._seen_started.setdefault(migration.name, time.monotonic())
+                    self._seen_started.setdefault(migration.name, seen)
         elif migration.name not in self._ended:
             self._ended[migration.name] = migration.state
             self.unfinished.pop(migration.name, None)
             self._inspections += 1
-            self._tasks.create_task(self._report(migration, time.monotonic()))
+            self._tasks.create_task(self._report(migration, seen))
         elif self._ended[migration.name] != migration.state:
             self._history.record("trouble", what=f"{migration.name} was reported both completed and failed")
 
     async def _watch(self, controller):
+        """A thread notes when each report comes, since injecting faults can keep the event loop seconds behind."""
+        loop = asyncio.get_running_loop()
+        arrivals = asyncio.Queue()
+
+        def follow(call):
+            with contextlib.suppress(grpc.RpcError):
+                for migration in call:
+                    loop.call_soon_threadsafe(arrivals.put_nowait, (migration, time.monotonic()))
+            loop.call_soon_threadsafe(arrivals.put_nowait, None)
+
         while True:
-            with contextlib.suppress(grpc.aio.AioRpcError):
-                async for migration in controller.methods["WatchMigrations"](pb.MigrationFilter(), timeout=_WATCH_S):
-                    self.on_migration(migration)
+            call = controller.watch_migrations(pb.MigrationFilter(), timeout=_WATCH_S)
+            thread = threading.Thread(target=follow, args=[call])
+            thread.start()
+            try:
+                while arrival := await arrivals.get():
+                    self.on_migration(*arrival)
+            finally:
+                call.cancel()
+                thread.join()
             await asyncio.sleep(0.05)
 
     async def _report(self, migration, seen):

@@ -32,6 +32,7 @@ class Restore:
         await self._run_command("backup")
 
     async def lose_store_and_restore(self, group):
+        self._history.record("losing_store")
         members = self._fleet.with_role("store")
         for member, processes in [(member, member.freeze()) for member in members]:
             member.kill(processes)

@@ -35,7 +35,9 @@ async def start_in_share(fleet, history_from):
 
 
 def _rates(plan):
-    return [(vm.name, vm.group.client_writes_s) for vm in plan.real_vms if vm.group.client_writes_s]
+    return [
+        (vm.name, vm.group.client_writes_s) for vm in plan.real_vms if vm.group.client_writes_s and not vm.is_real_guest
+    ]
 
 
 async def _start_worker(fleet, rates, **settings):

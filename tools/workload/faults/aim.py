@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from .. import schema
 from ..machine.node import Census
-from ..observers import store_metrics
+from ..observers import planner, store_metrics
 from . import replacements
 from .points import Held
 
@@ -41,11 +41,14 @@ def needs_migration(fault):
 def candidates(fault, fleet):
     """Every node that the fault's target could turn out to be."""
     if fault.target in schema.CONTROL_TARGETS:
-        return fleet.with_role(fault.target.removesuffix("_all"))
+        return fleet.with_role("store" if fault.target in schema.STORE_TARGETS else "controller")
     hosts = [*fleet.with_role("host"), *fleet.hollow_hosts.values()]
     if fault.target in schema.HOST_TARGETS:
         return hosts
-    return [node for node in hosts if fleet.plan.hosts[node.name].group.group == fault.target]
+    group = fleet.plan.hosts_of(fault.target)
+    racks = set(sorted({host.rack for host in group})[: fault.racks or None])
+    names = {host.name for host in group if host.rack in racks}
+    return [node for node in hosts if node.name in names]
 
 
 class Aim:
@@ -60,6 +63,7 @@ class Aim:
         self._candidates = candidates(fault, fleet)
         self._hosts = {node.name for node in self._candidates if node.role == "host"}
         self._on_control = fault.target in schema.CONTROL_TARGETS
+        self._on_all = bool(fault.racks) or fault.target in ("store_all", "controller_all")
         self._role = fault.target if fault.target in schema.ROLES else None
 
     async def take(self):
@@ -70,8 +74,10 @@ class Aim:
             control_nodes = await self._choose_nodes() if self._on_control else None
             shot = await self._find_migration()
             shot.nodes = control_nodes or [self._fleet.host(shot.witness)]
+            if self._fault.racks:
+                shot.nodes = await self._within_reach()
             on_target = self._on_control or not self._hosts.isdisjoint((shot.source, shot.destination))
-            if on_target and (self._fault.target == "store_all" or all(map(self._can_hit, shot.nodes))):
+            if on_target and shot.nodes and (self._on_all or all(map(self._can_hit, shot.nodes))):
                 if self._fault.kind != "hang_device" or await self._choose_device(shot):
                     return shot
             if shot.held:
@@ -101,14 +107,19 @@ class Aim:
         return not any(node.faults[kind] for kind in out_of_reach)
 
     async def _choose_nodes(self):
+        while True:
+            if nodes := await self._within_reach():
+                unharmed = [node for node in nodes if not node.faults.total()]
+                return nodes if self._on_all else [self._draws.choice(unharmed or nodes)]
+            await asyncio.sleep(_NODE_POLL_S)
+
+    async def _within_reach(self):
         if self._fault.target == "store_all":
             return [node for node in self._candidates if not node.faults["destroy"]]
-        while True:
-            nodes = await self._store_leaders() if self._fault.target == "store" else self._candidates
-            if nodes := list(filter(self._can_hit, nodes)):
-                unharmed = [node for node in nodes if not node.faults.total()]
-                return [self._draws.choice(unharmed or nodes)]
-            await asyncio.sleep(_NODE_POLL_S)
+        if self._fault.target == "planner":
+            return await planner.find(self._fleet)
+        nodes = await self._store_leaders() if self._fault.target == "store" else self._candidates
+        return list(filter(self._can_hit, nodes))
 
     async def _store_leaders(self):
         roles = await store_metrics.roles(self._fleet)

@@ -14,6 +14,8 @@ from ..messages import pb
 from ..observers.tracker import Tracker
 from . import replacements
 
+_FENCES_AT_ONCE = 16
+
 
 @dataclass
 class Surroundings:
@@ -56,7 +58,7 @@ class Effect:
             node.faults[self._fault.kind] -= 1
             if not any(node.faults[kind] for kind in schema.STOPPAGES):
                 node.start()
-        if self._fault.kind in schema.DEATHS and self._fault.target in ("store", "store_all"):
+        if self._fault.kind in schema.DEATHS and self._fault.target in schema.STORE_TARGETS:
             await replacements.replace_if_needed(self._around.fleet, "store")
 
 
@@ -134,34 +136,41 @@ class PowerLoss(Crash):
 
 
 class EmptyDisk(Crash):
-    # A directory that holds what the disk comes back with.
-    _contents = None
+    def _contents(self, node):
+        """A directory that holds what its disk comes back with."""
 
     async def _settle_disk(self, node):
         async with self._around.disk_locks[node]:
             await asyncio.to_thread(node.disk.restore_power)
-            await asyncio.to_thread(node.disk.replace_contents, self._contents)
+            await asyncio.to_thread(node.disk.replace_contents, self._contents(node))
 
 
 class OldDisk(EmptyDisk):
     def _strike(self):
-        self._contents, self.details["age_s"] = self._snapshots.claim(self._shot.nodes[0])
+        self._copies = {node: self._snapshots.claim(node) for node in self._shot.nodes}
+        self.details["age_s"] = max(age_s for _, age_s in self._copies.values())
         super()._strike()
+
+    def _contents(self, node):
+        return self._copies[node][0]
 
 
 class Destroy(EmptyDisk):
     async def undo(self):
         """Its nodes stay held, and so start again only if they are replaced."""
+        calling = asyncio.Semaphore(_FENCES_AT_ONCE)
+        await asyncio.gather(*(self._fence(node.name, calling) for node in self._shot.nodes if node.role == "host"))
         for node in self._shot.nodes:
-            if node.role == "host":
-                host = await self._around.api.call("GetHost", pb.GetRequest(name=node.name))
-                await self._around.api.call(
-                    "FenceHost", pb.FenceHostRequest(name=node.name, run=host.run, etag=host.etag), timeout_s=10
-                )
-                self._around.history.record("fenced", host=node.name)
-            else:
+            if node.role != "host":
                 node.written_off = True
                 await replacements.replace_if_needed(self._around.fleet, node.role)
+
+    async def _fence(self, name, calling):
+        async with calling:
+            host = await self._around.api.call("GetHost", pb.GetRequest(name=name))
+            request = pb.FenceHostRequest(name=name, run=host.run, etag=host.etag)
+            await self._around.api.call("FenceHost", request, timeout_s=10)
+        self._around.history.record("fenced", host=name)
 
     async def _settle_disk(self, node):
         if node.role != "host":

@@ -17,7 +17,7 @@ class Faults:
         self._fleet = fleet
         self._tracker = tracker
         self._history = history
-        self._surroundings = Surroundings(fleet, tracker, api, history)
+        self.surroundings = Surroundings(fleet, tracker, api, history)
         self._ids = itertools.count(1)
         self._tasks = None
         self.points = Points(fleet.paths.test_points)
@@ -57,7 +57,7 @@ class Faults:
         return await aim.Aim(fault, draws, self._fleet, self._tracker, self.points).take()
 
     def _strike(self, fault, shot, snapshots):
-        effect = EFFECTS[fault.kind](fault, shot, self._surroundings, snapshots)
+        effect = EFFECTS[fault.kind](fault, shot, self.surroundings, snapshots)
         effect.strike()
         fields = {"kind": fault.kind, "hosts": effect.hosts, "phase": self._phase_hit(shot), "id": next(self._ids)}
         if shot.held:

@@ -2,8 +2,11 @@
 
 import asyncio
 import collections
+import contextlib
 import json
 import socket
+
+_POLL_S = 0.005
 
 
 class Orders:
@@ -13,26 +16,39 @@ class Orders:
         self.path = path
         self._socket = None
         self._unanswered = 0
+        # Orders for whole racks do not fit the socket's buffer.
+        self._unsent = bytearray()
+        self._half_answer = b""
+        self._exchanging = None
 
     def give(self, **order):
         if not self._socket:
             self._socket = socket.socket(socket.AF_UNIX)
             self._socket.connect(str(self.path))
             self._socket.setblocking(False)
-        self._read_answers()
-        self._socket.sendall(json.dumps(order).encode() + b"\n")
+        self._unsent += json.dumps(order).encode() + b"\n"
         self._unanswered += 1
+        self._exchange()
+        if not self._exchanging or self._exchanging.done():
+            self._exchanging = asyncio.create_task(self.obeyed())
 
     async def obeyed(self):
-        while self._read_answers():
-            await asyncio.sleep(0.005)
+        """This runs even if nobody waits for it: the process reads no more orders while its answers are unread."""
+        while self._exchange():
+            await asyncio.sleep(_POLL_S)
+
+    def _exchange(self):
+        """Returns how many answers are still to come."""
+        if self._unsent:
+            with contextlib.suppress(BlockingIOError):
+                del self._unsent[: self._socket.send(self._unsent)]
+        return self._read_answers()
 
     def _read_answers(self):
-        """Returns how many are still to come."""
-        try:
-            answers = self._socket.recv(1 << 16).splitlines() if self._unanswered else []
-        except BlockingIOError:
-            answers = []
+        text = self._half_answer
+        with contextlib.suppress(BlockingIOError):
+            text += self._socket.recv(1 << 16) if self._unanswered else b""
+        *answers, self._half_answer = text.split(b"\n")
         if refusals := set(answers) - {b"ok"}:
             raise RuntimeError(f"{self.path} refused an order: {refusals}")
         self._unanswered -= len(answers)

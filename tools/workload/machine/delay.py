@@ -7,8 +7,8 @@ the round trip, whether or not it left its rack. The runner is not a node, and i
 import math
 import subprocess
 
-from .. import REPOSITORY, CannotRun
-from . import linux
+from .. import CannotRun
+from . import instruments, linux
 from .network import CORE_ADDRESS
 
 # The kernel does the receivers' TCP work in the process that releases their packets, so one process serves only as
@@ -25,8 +25,8 @@ def start(fabric, plan, programs):
     network = plan.workload.network
     if not is_needed(network):
         return []
-    command = [_program(programs), "--delay-ms", network.rtt_ms / 2, "--jitter-ms", network.jitter_ms / 2]
-    command += ["--loss", network.loss]
+    command = [instruments.find(instruments.DELAY, programs), "--delay-ms", network.rtt_ms / 2]
+    command += ["--jitter-ms", network.jitter_ms / 2, "--loss", network.loss]
     processes = []
     for rack in fabric.racks:
         seed = plan.random("delay", rack.port).getrandbits(63)
@@ -38,14 +38,6 @@ def start(fabric, plan, programs):
     if not all(process.stdout.readline() for process in processes):
         raise CannotRun("`baton-delay` failed on this machine; its message is above")
     return processes
-
-
-def _program(programs):
-    """This tree's serves for the programs of a commit that had none."""
-    for folder in (programs, REPOSITORY / "build/bin"):
-        if (folder / "baton-delay").exists():
-            return folder / "baton-delay"
-    raise CannotRun(f"rtt_ms, jitter_ms and loss need baton-delay, which {programs} lacks; run scripts/build")
 
 
 def _queues_by_process(rack, is_control_plane):

@@ -26,6 +26,9 @@ FRAME_BYTES = 1514
 _INTERFACE = "address 02:00:00:00:00:01 mtu 1500"
 # A 64 KiB segmentation-offload packet, counted with the headers of the frames that it stands for.
 _LARGEST_PACKET = 72_000
+_NODE_DEVICE = "eth0"
+# A real host holds its senders back and drops little. A drop in its own interface would stall TCP for 200 ms.
+_LEAST_NODE_QUEUE_MS = 100
 
 
 class Loopback:
@@ -99,6 +102,9 @@ class Fabric:
     def entered(self, node):
         return self._links[node].namespace.entered()
 
+    def namespace_of(self, node: str) -> Namespace:
+        return self._links[node].namespace
+
     def drop(self, node, towards=(), coming_from=()):
         """Silently drops the node's packets to and from those nodes (None is everyone). Returns the undoing."""
         link = self._links[node]
@@ -125,7 +131,7 @@ class Fabric:
         # A slower link has a smaller bucket, and a queued packet that no longer fits it would stop the link for good.
         # A new handle makes a new, empty queue.
         root = f"root handle {next(self._handles)}:" if link.mbit_now < mbit_before else "root"
-        for namespace, device in ((link.namespace, "eth0"), (link.rack.namespace, link.port)):
+        for namespace, device in ((link.namespace, _NODE_DEVICE), (link.rack.namespace, link.port)):
             namespace.batch("tc", self._shape(device, link.mbit_now, root) or [f"qdisc del dev {device} root"])
 
     def _addresses(self, nodes):
@@ -153,14 +159,14 @@ class Fabric:
         lines = _way_out("uplink", rack.subnet[1]) + [f"route add blackhole {rack.subnet}"]
         queues = self._shape("uplink", rack.uplink_mbit)
         for link in rack.links:
-            lines += _cable(link.port, link.namespace, "eth0", link.address)
+            lines += _cable(link.port, link.namespace, _NODE_DEVICE, link.address)
             queues += self._shape(link.port, link.mbit)
         rack.namespace.batch("ip", lines)
         rack.namespace.batch("tc", queues)
 
     def _wire_node(self, link):
-        link.namespace.batch("ip", _way_out("eth0", link.address))
-        link.namespace.batch("tc", self._shape("eth0", link.mbit))
+        link.namespace.batch("ip", _way_out(_NODE_DEVICE, link.address))
+        link.namespace.batch("tc", self._shape(_NODE_DEVICE, link.mbit))
 
     def _shape(self, device, mbit, root="root"):
         if not mbit:
@@ -170,6 +176,8 @@ class Fabric:
         # The bucket must cover a late timer (1 ms). It also lets two large packets pass whole, which saves the
         # kernel splitting them, unless that would be a burst of over 5 ms or more than the queue can hold.
         burst = min(max(rate * 0.001, min(2 * _LARGEST_PACKET, rate * 0.005), 2 * FRAME_BYTES), limit)
+        if device == _NODE_DEVICE:
+            limit = min(max(limit, rate * _LEAST_NODE_QUEUE_MS / 1000), 2**31)
         return [f"qdisc replace dev {device} {root} tbf rate {rate * 8:.0f}bit burst {burst:.0f} limit {limit:.0f}"]
 
 

@@ -14,7 +14,8 @@ import signal
 import subprocess
 import time
 
-from . import linux
+from . import instruments, linux
+from .cores import confined_to
 
 
 class Census:
@@ -42,7 +43,7 @@ class Census:
 
 
 class Node:
-    def __init__(self, name, role, command, *, network, log, disk, run_dir=None, clock=None):
+    def __init__(self, name, role, command, *, network, log, disk, run_dir=None, clock=None, libraries=(), cores=None):
         self.name = name
         self.role = role
         self.disk = disk
@@ -55,7 +56,10 @@ class Node:
         # It was destroyed long enough ago for an operator to replace it.
         self.written_off = False
         self._command = [str(word) for word in command]
+        preloaded = [*libraries, clock.library] if clock else libraries
+        self._environment = (clock.environment if clock else {}) | instruments.preloading(preloaded)
         self._network = network
+        self._cores = cores or os.sched_getaffinity(0)
         self._programs = []
         # The processes that are stopped one by one, each with the number of faults that hold it.
         self._hung = collections.Counter()
@@ -70,7 +74,7 @@ class Node:
         """Does nothing if its program is running."""
         if self._meant_to_run:
             return
-        with open(self.log, "ab") as log, self._network.entered(self.name):
+        with open(self.log, "ab") as log, self._network.entered(self.name), confined_to(self._cores):
             self._programs.append(
                 subprocess.Popen(
                     self._command,
@@ -78,7 +82,7 @@ class Node:
                     stdout=log,
                     stderr=log,
                     start_new_session=True,
-                    env=os.environ | self.clock.environment if self.clock else None,
+                    env=os.environ | self._environment,
                 )
             )
         self._meant_to_run = True

@@ -20,7 +20,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .. import CannotRun
-from . import linux
+from . import linux, privileges
 
 INTERRUPTED = 130
 _STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP}
@@ -41,6 +41,7 @@ class Scratch:
 
 def run(work, isolated):
     """Returns the exit status that `work(scratch)` returns."""
+    privileges.prepare_machine()
     if isolated:
         try:
             linux.unshare(linux.NEW_PIDS)

@@ -1,7 +1,8 @@
 """A wall clock for some processes alone, which can be stepped while they run. See tools/clock_step/preload.cc."""
 
 import mmap
-import os
+
+from . import instruments
 
 LIBRARY = "baton-clock-step.so"
 _OFFSET_BYTES = 8
@@ -14,12 +15,9 @@ class WallClock:
             file.truncate(_OFFSET_BYTES)
             # One aligned store changes it, so no process can read half of a step.
             self._ahead_ns = memoryview(mmap.mmap(file.fileno(), _OFFSET_BYTES)).cast("q")
+        self.library = programs / LIBRARY
         # What a process needs in order to use this clock.
-        self.environment = {
-            "LD_PRELOAD": str(programs / LIBRARY),
-            "BATON_CLOCK_FILE": str(path),
-            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
-        }
+        self.environment = instruments.preloading([self.library]) | {"BATON_CLOCK_FILE": str(path)}
 
     def step(self, seconds):
         self._ahead_ns[0] += round(seconds * 1e9)

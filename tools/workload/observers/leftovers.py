@@ -8,6 +8,7 @@ from .. import schema
 from ..clients import guest
 from ..machine.node import Census
 from ..messages import pb
+from ..real_guests import inspection
 
 # A VM's process answers `stat` at once, whatever its state, unless it has only just been started.
 _ANSWER_WITHIN_S = 5
@@ -46,6 +47,8 @@ async def _on_source(fleet, migration):
     source = migration.source
     if source not in fleet.nodes:
         return []
+    if fleet.plan.vms[migration.vm].is_real_guest:
+        return [(source, thing) for thing in await inspection.hindrances(migration.vm, fleet.nodes[source])]
     give_up = time.monotonic() + _ANSWER_WITHIN_S
     while not (stat := await guest.stat(fleet.paths.run, source, migration.vm, timeout_s=2)):
         if not _should_answer(fleet.nodes[source], migration.vm):

@@ -5,7 +5,7 @@ import os
 import signal
 import time
 
-from .. import CannotRun
+from .. import CannotRun, schema
 from ..clients import writers
 from ..fleet import Fleet, Paths
 from ..history import History
@@ -63,6 +63,7 @@ def _check(plan, arguments):
         raise CannotRun("--share needs --certs: make them once with --make-certs, and copy them to every machine")
     for key, used in (
         ("faults", workload.faults),
+        ("rollout", any(isinstance(action, schema.Rollout) for action in workload.actions)),
         *((f"network.{key}", getattr(workload.network, key)) for key in _EMULATED_NETWORK_KEYS),
         ("hosts.link_mbit", any(group.link_mbit for group in workload.hosts)),
         ("hosts.hollow", any(group.hollow for group in workload.hosts)),

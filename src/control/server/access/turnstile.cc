@@ -48,6 +48,7 @@ void Turnstile::open(Server server) {
   thread_ = std::jthread{[this, server = std::move(server)](const std::stop_token& stop) {
     for (size_t admitted = 0; !stop.stop_requested();) {
       take_arrivals();
+      if (shut_) waiting_.clear();
       Descriptor connection = next_in_line();
       if (!connection) continue;
       server.admit(std::move(connection));

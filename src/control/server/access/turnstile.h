@@ -4,6 +4,7 @@
 // has given up, and the streams that are open, the store's among them, starve meanwhile.
 #pragma once
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <deque>
@@ -32,6 +33,8 @@ class Turnstile {
   uint16_t port() const { return acceptor_.local_endpoint().port(); }
   // The server is called on a thread of the turnstile's own.
   void open(Server server);
+  // While it is shut, callers are turned away at once, so that they try another controller. From any thread.
+  void set_shut(bool shut) { shut_ = shut; }
 
  private:
   struct Caller {
@@ -46,6 +49,7 @@ class Turnstile {
   boost::asio::ip::tcp::acceptor acceptor_{io_};
   // Newest last.
   std::deque<Caller> waiting_;
+  std::atomic<bool> shut_ = false;
   std::jthread thread_;
 };
 

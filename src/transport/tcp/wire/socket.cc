@@ -22,12 +22,17 @@ constexpr Duration kLongestDelayedAck = 8ms;
 // Linux has had these two options since 6.15, and Debian 12's headers lack their names.
 constexpr int kTcpRtoMinUs = 45;
 constexpr int kTcpDelackMaxUs = 46;
-// The slow start threshold of a connection that has yet to meet congestion.
-constexpr uint32_t kNoThreshold = 0x7fffffff;
 
 // The connection works without any of the options that are set this way.
 void set_option(int descriptor, int level, int option, auto value) {
   ::setsockopt(descriptor, level, option, &value, sizeof value);
+}
+
+tcp_info info_of(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 [[noreturn]] void throw_errno() {
@@ -77,21 +82,24 @@ void BorrowedBuffer::give_back_if_empty() {
   block_.reset();
 }
 
-std::optional<TcpInfo> SocketHandle::tcp_info() const {
-  // The C library's structure ends before these fields, which Linux has had since 4.6.
-  struct : ::tcp_info {
-    uint64_t pacing_rate, max_pacing_rate, bytes_acked, bytes_received;
-    uint32_t segs_out, segs_in, notsent_bytes;
-  } info{};
-  socklen_t size = sizeof info;
-  if (::getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_rtt == 0) return std::nullopt;
-  const Duration round_trip = from_us(info.tcpi_rtt);
-  const bool slow_start = info.tcpi_snd_ssthresh >= kNoThreshold;
-  const Rate by_window = Rate::of(Bytes{info.tcpi_snd_mss} * info.tcpi_snd_cwnd * (slow_start ? 2 : 1), round_trip);
-  return TcpInfo{.round_trip = round_trip,
-                 .rate = std::min(by_window, Rate{static_cast<double>(info.pacing_rate)}),
-                 .slow_start = slow_start,
-                 .unsent = Bytes{info.notsent_bytes}};
+bool SocketHandle::set_congestion_control(const std::string& name) const {
+  return ::setsockopt(descriptor(), IPPROTO_TCP, TCP_CONGESTION, name.data(), static_cast<socklen_t>(name.size())) == 0;
+}
+
+// Linux lets a connection keep only two packets in the host's own queue, and sizes them by its rate. Behind a long FIFO
+// queue, a slow connection therefore stays slow for ever. This option raises that limit by twice its rate times the
+// delay. Only the fq discipline also makes packets wait for that long, and there other traffic's queue is not met.
+void SocketHandle::allow_local_queue(Duration queue) const {
+  set_option(descriptor(), IPPROTO_TCP, TCP_TX_DELAY, static_cast<int>(to_us(queue / 2)));
+}
+
+Bytes SocketHandle::retransmitted() const {
+  const tcp_info info = info_of(descriptor());
+  return Bytes{uint64_t{info.tcpi_total_retrans} * info.tcpi_snd_mss};
+}
+
+Duration SocketHandle::round_trip() const {
+  return from_us(info_of(descriptor()).tcpi_rtt);
 }
 
 // Whichever option does not suit the socket's address family is refused, or has no effect.
@@ -123,9 +131,7 @@ Socket::Socket(Descriptor descriptor, const std::string& congestion_control) : h
   set_option(fd, IPPROTO_TCP, kTcpDelackMaxUs, static_cast<int>(to_us(kLongestDelayedAck)));
   // Any limit makes the kernel spread a window over its round trip, so that a burst does not overflow a short queue.
   set_option(fd, SOL_SOCKET, SO_MAX_PACING_RATE, UINT64_MAX / 2);
-  if (congestion_control.empty()) return;
-  ::setsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, congestion_control.data(),
-               static_cast<socklen_t>(congestion_control.size()));
+  handle_.set_congestion_control(congestion_control);
 }
 
 Socket Socket::connect(const Endpoint& endpoint, const std::string& congestion_control) {
@@ -151,6 +157,11 @@ size_t Socket::write(std::span<const std::byte> from) {
   std::memcpy(out_.space().data(), from.data(), count);
   out_.filled(count);
   return count;
+}
+
+void Socket::wake_for(size_t bytes) {
+  if (std::exchange(wakes_for_, bytes) == bytes) return;
+  set_option(descriptor(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
 }
 
 bool Socket::receive() {

@@ -50,7 +50,12 @@ class SocketHandle {
   explicit SocketHandle(Descriptor descriptor) : descriptor_(std::make_shared<Descriptor>(std::move(descriptor))) {}
 
   int descriptor() const { return descriptor_->get(); }
-  std::optional<TcpInfo> tcp_info() const;
+  // False if the kernel refuses, and the socket then keeps the one that it has.
+  bool set_congestion_control(const std::string& name) const;
+  void allow_local_queue(Duration queue) const;
+  Bytes retransmitted() const;
+  // 0 until it has connected.
+  Duration round_trip() const;
   void set_dscp(int mark) const;
   // For retransmissions. Older kernels keep theirs.
   void set_shortest_timeout(Duration timeout) const;
@@ -79,6 +84,9 @@ class Socket {
   size_t read(std::span<std::byte> into);
   size_t write(std::span<const std::byte> from);
   size_t write_room() const { return out_.room(); }
+  size_t unread() const { return in_.data().size(); }
+  // The socket counts as readable only once the kernel holds this much.
+  void wake_for(size_t bytes);
 
   // Refills the input from the kernel if it is empty. False if there is still nothing to read.
   bool receive();
@@ -92,6 +100,7 @@ class Socket {
   BorrowedBuffer in_;
   BorrowedBuffer out_;
   bool drained_ = false;
+  size_t wakes_for_ = 1;
 };
 
 }  // namespace baton::transport

@@ -83,10 +83,21 @@ std::string Stream::peer_certificate() const {
 
 size_t Stream::read(std::span<std::byte> into) {
   if (!tls_) return socket_.read(into);
+  // OpenSSL would allocate a buffer, only to find that there is nothing to put in it.
+  const size_t unread = socket_.unread();
+  if (unread == 0 && SSL_pending(tls_.get()) == 0) return 0;
   size_t count = 0;
   const int result = SSL_read_ex(tls_.get(), into.data(), into.size(), &count);
   if (result != 1) throw_unless_starved(result);
+  partial_record_ = result == 1 ? 0 : partial_record_ + unread;
   return count;
+}
+
+// A wake costs more than a packet does. The peer owes at least this much, since TLS only adds bytes.
+void Stream::expect(size_t bytes) {
+  constexpr size_t kMostToWaitFor = 256 * 1024;
+  const size_t owed = bytes - std::min(bytes, partial_record_);
+  socket_.wake_for(std::clamp<size_t>(owed, 1, kMostToWaitFor));
 }
 
 size_t Stream::write(std::span<const std::byte> from) {

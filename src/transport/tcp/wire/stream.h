@@ -30,12 +30,16 @@ class Stream {
   // These return 0 if the socket must first receive, or flush.
   size_t read(std::span<std::byte> into);
   size_t write(std::span<const std::byte> from);
+  // Once `read` has returned 0: nothing is of use until this much more can be read.
+  void expect(size_t bytes);
 
  private:
   void throw_unless_starved(int result) const;
 
   Socket socket_;
   TlsSession tls_;
+  // What OpenSSL holds of a record that is not yet whole.
+  size_t partial_record_ = 0;
 };
 
 }  // namespace baton::transport

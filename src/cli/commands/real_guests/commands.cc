@@ -1,0 +1,112 @@
+// baton vm console, stop and start.
+#include "cli/commands/commands.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/local/console.h"
+#include "hypervisor/backends.h"
+
+namespace baton::cli {
+namespace {
+
+struct PowerArguments {
+  v1::PowerRequest request;
+  bool no_wait = false;
+};
+
+using PowerCall = decltype(&Stub::StopVm);
+
+void change_power(Context& context, const PowerArguments& arguments, PowerCall call, const std::string& otherwise,
+                  const std::function<bool(const v1::Vm&)>& is_settled) {
+  v1::PowerRequest request = arguments.request;
+  request.set_etag(context.etag(request.name()));
+  request.set_idempotency_key(context.idempotency_key());
+  v1::Vm vm = context.client().call(call, request);
+  if (!arguments.no_wait) {
+    await_effect(
+        request.name() + otherwise, [&] { return is_settled(vm = context.client().get(&Stub::GetVm, request.name())); },
+        [&] { context.client().call(call, request); });
+  }
+  context.print(list_view(std::vector{vm}));
+}
+
+void add_power_flags(CLI::App& command, PowerArguments& arguments) {
+  add_text(command, "VM", arguments.request.mutable_name(), "Its name")->required();
+  command.add_flag("--no-wait", arguments.no_wait, "Return as soon as it is accepted");
+}
+
+void add_stop(CLI::App& vm, Context& context) {
+  CLI::App& command = add_command(vm, "stop", "Press a real guest's power button, and wait until it is off",
+                                  {"baton vm stop web", "baton vm stop web --force"});
+  auto& arguments = on_run<PowerArguments>(command, [&](const PowerArguments& given) {
+    change_power(context, given, &Stub::StopVm, " has not stopped",
+                 [](const v1::Vm& vm) { return vm.state() == v1::Vm::STOPPED; });
+  });
+  add_power_flags(command, arguments);
+  // Off by default, since the guest loses what it has not synced. Turn it on for a guest that ignores its button.
+  command.add_flag_callback(
+      "--force", [&] { arguments.request.set_force(true); }, "Cut its power instead");
+}
+
+void add_start(CLI::App& vm, Context& context) {
+  CLI::App& command = add_command(vm, "start", "Boot a real guest that has stopped", {"baton vm start web"});
+  auto& arguments = on_run<PowerArguments>(command, [&](const PowerArguments& given) {
+    change_power(context, given, &Stub::StartVm, " has not started", [](const v1::Vm& vm) {
+      if (vm.state() != v1::Vm::FAILED) return vm.state() != v1::Vm::STARTING && vm.state() != v1::Vm::UNKNOWN;
+      throw Error(Exit::kFailed,
+                  fmt::format("{}. The hosts keep trying until you stop {}", vm.waiting_for(), vm.name()));
+    });
+  });
+  add_power_flags(command, arguments);
+}
+
+struct ConsoleArguments {
+  std::string vm;
+  std::string run_dir;
+};
+
+// Until the guest stops, or leaves this machine.
+void follow_console(Context& context, const std::string& name) {
+  constexpr Duration kLookAgainAfter = 20ms;
+  const LocalCluster cluster = open_local_cluster(context);
+  Terminal terminal;
+  bool was_connected = false;
+  for (Time give_up = Time::clock::now() + context.flags.timeout;; std::this_thread::sleep_for(kLookAgainAfter)) {
+    const v1::Vm vm = context.client().get(&Stub::GetVm, name);
+    if (!hypervisor::is_real_guest(vm.spec())) throw Error(Exit::kRefused, name + " is simulated, and has no console");
+    if (was_connected && (vm.state() == v1::Vm::STOPPED || vm.state() == v1::Vm::DELETING)) return;
+    if (const Descriptor console = dial_console(cluster.run_dir(vm.host()) / name)) {
+      was_connected = true;
+      if (terminal.attach(console) == Terminal::Ended::kByUser) return;
+      give_up = Time::clock::now() + context.flags.timeout;
+    } else if (vm.state() == v1::Vm::STOPPED || Time::clock::now() > give_up) {
+      throw Error(Exit::kRefused, fmt::format("{0} is not running; 'baton vm show {0}' says why", name));
+    }
+  }
+}
+
+void add_console(CLI::App& vm, Context& context) {
+  CLI::App& command = add_command(vm, "console", "Attach to a real guest's serial port; Ctrl+] leaves it",
+                                  {"baton vm console web", "sudo baton vm console web --run-dir /run/baton-host"});
+  auto& arguments = on_run<ConsoleArguments>(command, [&](const ConsoleArguments& given) {
+    if (given.run_dir.empty()) return follow_console(context, given.vm);
+    const Descriptor console = dial_console(std::filesystem::path(given.run_dir) / given.vm);
+    if (!console) throw Error(Exit::kNotFound, fmt::format("no real guest {} runs on this host", given.vm));
+    if (Terminal().attach(console) == Terminal::Ended::kByGuest) {
+      fmt::print(stderr, "\n{} has stopped, or has left this host.\n", given.vm);
+    }
+  });
+  add_text(command, "VM", &arguments.vm, "Its name")->required();
+  command.add_option("--run-dir", arguments.run_dir, "Its agent's, on a host that is not part of a local cluster")
+      ->type_name("DIR");
+}
+
+}  // namespace
+
+void add_real_guest_commands(CLI::App& vm, Context& context) {
+  for (const auto add : {add_console, add_stop, add_start}) add(vm, context);
+}
+
+}  // namespace baton::cli

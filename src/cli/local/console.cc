@@ -1,0 +1,79 @@
+// Copies bytes both ways, with the terminal in raw mode.
+#include "cli/local/console.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <termios.h>
+
+#include <array>
+
+#include "base/units.h"
+#include "cli/error.h"
+#include "cli/local/guest.h"
+
+namespace baton::cli {
+namespace {
+
+constexpr char kEscape = 0x1d;
+constexpr Duration kTimeToAnswer = 1s;
+
+class RawMode {
+ public:
+  RawMode() : is_terminal_(::tcgetattr(STDIN_FILENO, &before_) == 0) {
+    termios raw = before_;
+    ::cfmakeraw(&raw);
+    if (is_terminal_) ::tcsetattr(STDIN_FILENO, TCSANOW, &raw);
+  }
+  RawMode(const RawMode&) = delete;
+  RawMode& operator=(const RawMode&) = delete;
+  ~RawMode() {
+    if (is_terminal_) ::tcsetattr(STDIN_FILENO, TCSANOW, &before_);
+  }
+
+ private:
+  termios before_{};
+  const bool is_terminal_;
+};
+
+}  // namespace
+
+Descriptor dial_console(const std::filesystem::path& vm_dir) try {
+  return dial(vm_dir, "console.sock");
+} catch (const Error& error) {
+  if (error.exit() == Exit::kNotAllowed) throw;
+  return {};
+}
+
+Terminal::Ended Terminal::attach(const Descriptor& console) {
+  const bool is_terminal = ::isatty(STDIN_FILENO) != 0;
+  if (is_terminal && !std::exchange(greeted_, true)) std::fputs("Connected. Ctrl+] leaves the console.\n", stderr);
+  const RawMode raw_mode;
+  std::array<char, 4096> bytes{};
+  std::string typed;
+  for (Time leave_at = kNever; Time::clock::now() < leave_at;) {
+    const short wanted = typed.empty() ? POLLIN : POLLIN | POLLOUT;
+    // Keys must get through even to a guest that takes none, since one may be the escape.
+    const bool reads_input = leave_at == kNever && (is_terminal || typed.empty());
+    std::array<pollfd, 2> ends{{{console.get(), wanted, 0}, {reads_input ? STDIN_FILENO : -1, POLLIN, 0}}};
+    ::poll(ends.data(), ends.size(),
+           leave_at == kNever ? -1 : static_cast<int>(to_ms(leave_at - Time::clock::now())) + 1);
+    if ((ends[0].revents & ~POLLOUT) != 0) {
+      const ssize_t length = ::read(console.get(), bytes.data(), bytes.size());
+      if (length <= 0) return Ended::kByGuest;
+      if (std::fwrite(bytes.data(), length, 1, stdout) != 1 || std::fflush(stdout) != 0) break;
+    }
+    if (ends[1].revents != 0) {
+      const ssize_t length = ::read(STDIN_FILENO, bytes.data(), bytes.size());
+      if (length <= 0) leave_at = Time::clock::now() + kTimeToAnswer;
+      typed.append(bytes.data(), std::max<ssize_t>(length, 0));
+      if (is_terminal && typed.find(kEscape) != std::string::npos) break;
+    }
+    if (typed.empty()) continue;
+    typed.erase(0,
+                std::max<ssize_t>(::send(console.get(), typed.data(), typed.size(), MSG_DONTWAIT | MSG_NOSIGNAL), 0));
+  }
+  if (is_terminal) std::fputs("\r\n", stderr);
+  return Ended::kByUser;
+}
+
+}  // namespace baton::cli

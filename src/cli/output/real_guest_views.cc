@@ -1,0 +1,34 @@
+// Shows the settings with their defaults filled in.
+#include "cli/output/real_guest_views.h"
+
+#include <fmt/format.h>
+
+#include "hypervisor/backends.h"
+#include "qemu/settings/settings.h"
+
+namespace baton::cli {
+
+std::string machine_of(const v1::VmSpec& spec) {
+  if (!hypervisor::is_real_guest(spec)) return "";
+  return fmt::format("{}, with {} x {}", qemu::machine_type_of(spec.qemu()), qemu::vcpus_of(spec.qemu()),
+                     qemu::cpu_model_of(spec.qemu()));
+}
+
+std::string disks_of(const v1::QemuSettings& settings) {
+  std::vector<std::string> disks;
+  for (const v1::QemuDisk& disk : settings.disks())
+    disks.push_back(disk.image() + (disk.read_only() ? " (read-only)" : ""));
+  return fmt::format("{}", fmt::join(disks, ", "));
+}
+
+std::string nics_of(const v1::Vm& vm) {
+  const v1::QemuSettings& settings = vm.spec().qemu();
+  std::vector<std::string> nics(settings.nics_size());
+  for (int nic = 0; std::string & text : nics) {
+    text = qemu::to_string(qemu::mac_of(VmName{vm.name()}, settings, nic)) + " on " + settings.nics(nic).bridge();
+    ++nic;
+  }
+  return fmt::format("{}", fmt::join(nics, ", "));
+}
+
+}  // namespace baton::cli

@@ -1,0 +1,57 @@
+// The API's calls that stop and start a real guest. They only change its record's power, which its host then follows.
+#include "control/api/selection.h"
+#include "control/parts.h"
+#include "control/requests/etags.h"
+#include "hypervisor/backends.h"
+#include "migration/ownership/record.h"
+
+namespace baton::control {
+namespace {
+
+using Power = cluster::VmRecord::Power;
+
+absl::StatusOr<Calls::Write> plan_power(const Context& context, const v1::PowerRequest& request, Power power) {
+  const std::string& name = request.name();
+  const Vm* vm = context.fleet.vm(name);
+  if (!vm) return no_such_vm(name, context);
+  cluster::VmRecord record = vm->record;
+  if (!hypervisor::is_real_guest(record.spec()))
+    return refused("VM {} is simulated, so it runs until it is deleted", name);
+  if (record.deleting()) return refused("VM {} is being deleted", name);
+  if (!context.is_current(record)) return refused("VM {} has not been found since the store was restored", name);
+  if (power == cluster::VmRecord::ON && !migration::is_powered_off(record)) {
+    return refused("VM {} has not stopped; 'baton vm show {}' says what it is doing", name, name);
+  }
+  // A request to shut down does not take back a cut of the power.
+  record.set_power(power == cluster::VmRecord::ON ? power : std::max(power, record.power()));
+  record.clear_start_failures();
+  const Calls::Subjects subject{"power of VM " + name};
+  Calls::Write write{.names = {name}, .vm_ids = {record.id()}, .decides = {subject}};
+  swap_in(write.transaction, vm->record, vm->revision, record);
+  return unless_overtaken(std::move(write), subject, revision_seen(request.etag(), *vm, context), context.fleet);
+}
+
+void change_power(Parts& parts, const Caller& caller, const char* call, const v1::PowerRequest& request, Power power,
+                  Reply<v1::Vm> reply) {
+  parts.calls.change(
+      {caller, call, request}, std::move(reply),
+      [&parts, request, power] { return plan_power(parts.context, request, power); },
+      [&parts](const auto& names, const cluster::Receipt& receipt) -> absl::StatusOr<v1::Vm> {
+        const Vm* vm = vm_of(receipt, 0, parts.context.fleet);
+        if (!vm) return no_such_vm(names[0], parts.context);
+        return parts.views.of(*vm);
+      });
+}
+
+}  // namespace
+
+void Api::stop_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply) {
+  const Power power = request.force() ? cluster::VmRecord::OFF : cluster::VmRecord::SHUT_DOWN;
+  change_power(parts_, caller, "StopVm", request, power, std::move(reply));
+}
+
+void Api::start_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply) {
+  change_power(parts_, caller, "StartVm", request, cluster::VmRecord::ON, std::move(reply));
+}
+
+}  // namespace baton::control

@@ -1,0 +1,63 @@
+// Sets and extends default deadlines. journal/default-deadline.md has the rules that were turned down.
+#include "control/migrations/default_deadline.h"
+
+#include "control/requests/validation.h"
+
+namespace baton::control {
+namespace {
+
+// For a host whose link is not declared: 10 Gbit/s.
+constexpr Rate kUsualLink{10e9 / 8};
+// A path that is slower than this is taken to be broken.
+constexpr Rate kSlowestPath = Rate::of(1_MiB, 1s);
+// Later rounds take up to twice the first, and a livelock must be told from them by half the deadline.
+constexpr int kFirstCopies = 3;
+// A source reports its progress twice in this long.
+constexpr Duration kLookEvery = 1s;
+
+// One copy more than the least, so that a copy at that rate needs no extension.
+Duration deadline_at(Rate rate, const Vm& vm) {
+  const Duration time = std::chrono::ceil<std::chrono::seconds>((kFirstCopies + 1) * rate.time_for(vm.size));
+  return std::clamp(time, kShortestDefaultDeadline, kLongestDeadline);
+}
+
+}  // namespace
+
+Duration longest_default_deadline(const Vm& vm) {
+  return deadline_at(kSlowestPath, vm);
+}
+
+Duration first_deadline(const v1::Settings& settings, const Vm& vm, const Fleet& fleet) {
+  if (settings.has_deadline_ms()) return from_ms(settings.deadline_ms());
+  const Rate link = fleet.link_capacity(*vm.owner);
+  return deadline_at(link.known() ? link : kUsualLink, vm);
+}
+
+void set_default_deadline(cluster::MigrationRecord& migration, const Vm& vm, const Fleet& fleet) {
+  v1::Settings& settings = *migration.mutable_migration()->mutable_settings();
+  if (settings.has_deadline_ms()) return;
+  settings.set_deadline_ms(to_ms(first_deadline(settings, vm, fleet)));
+  migration.set_sent_at_default_deadline(0);
+}
+
+std::optional<Duration> extend_default_deadline(cluster::MigrationRecord& migration, const Vm& vm,
+                                                const v1::Progress& progress, Duration age) {
+  if (!migration.has_sent_at_default_deadline()) return std::nullopt;
+  v1::Settings& settings = *migration.mutable_migration()->mutable_settings();
+  const Duration deadline = from_ms(settings.deadline_ms());
+  const Duration longest = longest_default_deadline(vm);
+  if (deadline >= longest) return std::nullopt;
+  if (age < deadline / kFirstCopies) return deadline / kFirstCopies - age;
+  if (progress.attempt() != vm.record.attempt().number()) return kLookEvery;
+  const uint64_t sent = migration.earlier().sent_bytes() + progress.tally().sent_bytes();
+  if (sent <= migration.sent_at_default_deadline() || progress.total_bytes() == 0) return kLookEvery;
+  if (sent >= progress.total_bytes()) return std::nullopt;
+
+  const Duration longer = std::chrono::ceil<std::chrono::seconds>(2 * kFirstCopies * age);
+  settings.set_deadline_ms(to_ms(std::min(longer, longest)));
+  migration.set_sent_at_default_deadline(sent);
+  migration.set_loosened_in(migration.attempt());
+  return age;
+}
+
+}  // namespace baton::control

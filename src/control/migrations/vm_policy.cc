@@ -1,0 +1,52 @@
+// Compares limits, and words what a policy or an override has done.
+#include "control/migrations/vm_policy.h"
+
+#include <fmt/ranges.h>
+
+#include "migration/allowance.h"
+
+namespace baton::control {
+
+v1::Settings within_budget(v1::Settings settings, const v1::VmPolicy& policy, const v1::Overrides& overrides) {
+  if (overrides.budget()) return settings;
+  if (policy.pause_budget_ms() != 0 && policy.pause_budget_ms() < settings.pause_budget_ms())
+    settings.set_pause_budget_ms(policy.pause_budget_ms());
+  if (policy.max_guest_loss_ms() != 0 && from_ms(policy.max_guest_loss_ms()) < migration::guest_allowance(settings))
+    settings.set_max_guest_loss_ms(policy.max_guest_loss_ms());
+  return settings;
+}
+
+void apply_policy(cluster::MigrationRecord& migration, const v1::VmPolicy& policy) {
+  v1::Migration& view = *migration.mutable_migration();
+  view.set_priority(migration.asked_priority() + policy.priority());
+  const v1::Settings strict = within_budget(view.settings(), policy, view.overrides());
+  if (strict.pause_budget_ms() == view.settings().pause_budget_ms() &&
+      strict.max_guest_loss_ms() == view.settings().max_guest_loss_ms())
+    return;
+  if (!migration.has_first_settings()) *migration.mutable_first_settings() = view.settings();
+  *view.mutable_settings() = strict;
+}
+
+std::string advice_on_budget(const v1::Migration& migration, const v1::VmPolicy& policy) {
+  const v1::Reason reason = migration.failure().reason();
+  const v1::Settings& settings = migration.settings();
+  const bool sets_pause = reason == v1::REASON_PAUSE_BUDGET && policy.pause_budget_ms() == settings.pause_budget_ms();
+  const bool sets_loss = (reason == v1::REASON_PAUSE_BUDGET || reason == v1::REASON_STALLED) &&
+                         policy.max_guest_loss_ms() != 0 && policy.max_guest_loss_ms() == settings.max_guest_loss_ms();
+  if (migration.overrides().budget() || !(sets_pause || sets_loss)) return "";
+  return "; that limit is the VM's own, so change it with `baton vm set`, or add --override-budget";
+}
+
+int32_t urgency_of(int32_t priority, const v1::Overrides& overrides) {
+  // A migration's priority is the sum of two.
+  return priority + (overrides.emergency() ? 4 * kHighestPriority + 1 : 0);
+}
+
+std::string describe(const v1::Overrides& overrides) {
+  std::vector<std::string_view> parts;
+  if (overrides.budget()) parts.emplace_back("overrides VMs' own budgets");
+  if (overrides.emergency()) parts.emplace_back("an emergency, which overrides notice and windows");
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+}  // namespace baton::control

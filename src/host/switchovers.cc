@@ -1,0 +1,93 @@
+// No promise rests on quiet, so every wait for it has a limit.
+#include "host/switchovers.h"
+
+#include <numeric>
+
+namespace baton::host {
+
+void Switchovers::follow(Time now, const VmName& vm, std::optional<LinkId> link,
+                         const migration::Destination& destination, bool may_have_turn) {
+  const auto wish = destination.turn_wish();
+  arrivals_[vm] = {link, !wish && !destination.in_pause()};
+  if (wish && may_have_turn) {
+    turns_.wish(vm, wish->number, wish->transfer, wish->budget, wish->stop_time);
+  } else {
+    turns_.drop(vm);
+  }
+  const std::optional<Time> until = destination.quiet_until();
+  if (until) needs_[vm] = {link.value_or(LinkId{}), *until, destination.awaits_quiet()};
+  if (until || needs_.erase(vm) > 0) tell_sources(now);
+}
+
+void Switchovers::remove(Time now, const VmName& vm) {
+  if (arrivals_.erase(vm) == 0) return;
+  turns_.drop(vm);
+  if (needs_.erase(vm) > 0) tell_sources(now);
+}
+
+void Switchovers::on_quieted(LinkId link, const peer::Quieted& quieted) {
+  const auto hold = holds_.find(link);
+  if (hold != holds_.end() && hold->second.number == quieted.number()) hold->second.chunks_before = quieted.chunks();
+}
+
+std::vector<VmName> Switchovers::grant(Time now) {
+  share_.advance(now, holds_up_precopy());
+  return share_.resting() ? std::vector<VmName>{} : turns_.grant(now);
+}
+
+std::vector<VmName> Switchovers::cleared(Time now) const {
+  std::vector<VmName> cleared;
+  for (const auto& [vm, need] : needs_) {
+    const auto is_out_of_the_way = [&, own = need.link](const auto& entry) {
+      const std::optional<LinkId>& link = entry.second.link;
+      return !link || link == own || is_quiet(now, *link);
+    };
+    if (need.waits && std::ranges::all_of(arrivals_, is_out_of_the_way)) cleared.push_back(vm);
+  }
+  return cleared;
+}
+
+void Switchovers::tell_sources(Time now) {
+  std::erase_if(holds_, [this](const auto& entry) { return !links_.find(entry.first); });
+  for (const auto& [id, link] : links_.all()) {
+    if (link.dialled() || link.version < transport::kQuietSince) continue;
+    Time until{};
+    for (const auto& [vm, need] : needs_) {
+      if (need.link != id) until = std::max(until, need.until);
+    }
+    Hold& hold = holds_[id];
+    const Time earlier = std::exchange(hold.until, until);
+    if (earlier == until) continue;
+    peer::Frame frame;
+    if (earlier <= now && now < until) {
+      hold.chunks_before.reset();
+      hold.asked_at = link.heard_at > hold.asked_at ? now : std::min(hold.asked_at, now);
+      frame.mutable_quiet()->set_number(++hold.number);
+    }
+    frame.mutable_quiet()->set_for_us(to_us(std::max(until, now) - now));
+    peers_.send(id, frame);
+  }
+}
+
+// Whether all that its source sent before it was told to be quiet has arrived. True if it cannot say.
+bool Switchovers::is_quiet(Time now, LinkId id) const {
+  const Links::Link* link = links_.find(id);
+  const auto found = holds_.find(id);
+  if (!link || found == holds_.end()) return true;
+  const Hold& hold = found->second;
+  // It has been waited for once in vain. A wait at every turn could cost each attempt of a legacy source its answer.
+  if (link->heard_at <= hold.asked_at && hold.asked_at <= now - migration::Destination::kLongestHold) return true;
+  return hold.chunks_before &&
+         *hold.chunks_before <= std::reduce(link->chunks_received.begin(), link->chunks_received.end());
+}
+
+bool Switchovers::holds_up_precopy() const {
+  return std::ranges::any_of(needs_, [this](const auto& need) {
+    return std::ranges::any_of(arrivals_, [&](const auto& entry) {
+      const Arrival& other = entry.second;
+      return other.in_precopy && other.link && other.link != need.second.link;
+    });
+  });
+}
+
+}  // namespace baton::host

@@ -1,0 +1,67 @@
+// A q35 machine with a serial port, and virtio disks and NICs.
+#include "qemu/machine/command_line.h"
+
+#include <fmt/core.h>
+
+#include "qemu/machine/images.h"
+#include "qemu/settings/settings.h"
+
+namespace baton::qemu {
+namespace {
+
+void add_memory(CommandLine& command, uint64_t bytes, int file) {
+  command.add("-m", fmt::format("{}B", bytes));
+  if (file < 0) return;
+  command.add("-object", fmt::format("memory-backend-file,id=ram,size={},mem-path=/proc/self/fd/{},share=on", bytes,
+                                     command.pass(file)));
+  command.add("-machine", "memory-backend=ram");
+}
+
+void add_images(CommandLine& command, const v1::QemuSettings& settings, const hypervisor::VmArguments& arguments) {
+  const Images images(arguments.image_dir);
+  if (!settings.kernel().empty()) {
+    command.add("-kernel", images.find(settings.kernel()));
+    command.add("-append", settings.command_line());
+  }
+  if (!settings.initrd().empty()) command.add("-initrd", images.find(settings.initrd()));
+  for (int number = 0; number < settings.disks_size(); ++number) {
+    nlohmann::json disk = images.open_disk(settings.disks(number), arguments.vm);
+    disk["node-name"] = fmt::format("disk{}", number);
+    command.add("-blockdev", disk.dump());
+    // The guest hears of an error. By default QEMU would stop it instead, which also opens the gate.
+    command.add("-device", fmt::format("virtio-blk-pci,drive=disk{0},bootindex={1},werror=report,rerror=report", number,
+                                       number + 1));
+  }
+}
+
+}  // namespace
+
+CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments,
+                         const Attachments& attachments, bool incoming) {
+  const v1::QemuSettings& settings = spec.qemu();
+  CommandLine command = bare_qemu(arguments.features.contains(kKvm));
+  command.add("-name", "guest=" + arguments.vm.value + ",debug-threads=on");
+  command.add("-machine", machine_type_of(settings));
+  command.add("-cpu", cpu_model_of(settings) + ",enforce");
+  command.add("-smp", std::to_string(vcpus_of(settings)));
+  add_memory(command, spec.memory_bytes(), attachments.memory);
+  // A guest that suspended itself could not be told from one that is paused.
+  command.add("-global", "ICH9-LPC.disable_s3=1");
+  command.add("-chardev", "socket,id=console,fd=" + command.pass(attachments.console));
+  command.add("-serial", "chardev:console");
+  if (attachments.device_port >= 0) {
+    command.add("-chardev", "socket,id=devices,fd=" + command.pass(attachments.device_port));
+    command.add("-serial", "chardev:devices");
+  }
+  for (int number = 0; number < settings.nics_size(); ++number) {
+    command.add("-netdev", fmt::format("tap,id=nic{},fd={}", number, command.pass(attachments.taps.at(number))));
+    command.add("-device", fmt::format("virtio-net-pci,netdev=nic{},mac={},romfile=", number,
+                                       to_string(mac_of(arguments.vm, settings, number))));
+  }
+  add_images(command, settings, arguments);
+  command.add("-device", "virtio-rng-pci");
+  if (incoming) command.add("-incoming", "defer");
+  return command;
+}
+
+}  // namespace baton::qemu

@@ -1,0 +1,26 @@
+// Turns a spec into QEMU's command line. Both ends of a migration must build the same machine from it, in every
+// version.
+#pragma once
+
+#include "baton/v1/spec.pb.h"
+#include "hypervisor/ipc/vm_arguments.h"
+#include "qemu/machine/launch.h"
+
+namespace baton::qemu {
+
+// What the VM's process has opened for QEMU.
+struct Attachments {
+  int console = -1;
+  // Only with simulated devices.
+  int device_port = -1;
+  // One for each of the spec's NICs.
+  std::vector<int> taps;
+  // Only with compare_memory.
+  int memory = -1;
+};
+
+// The spec must have passed problem_with(). Throws if one of its images cannot be used.
+CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments,
+                         const Attachments& attachments, bool incoming);
+
+}  // namespace baton::qemu

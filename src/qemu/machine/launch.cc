@@ -1,0 +1,107 @@
+// Forks QEMU, and keeps the end of what it says.
+#include "qemu/machine/launch.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+
+#include "base/system_error.h"
+#include "hypervisor/ipc/channel.h"
+#include "hypervisor/ipc/spawn.h"
+
+namespace baton::qemu {
+namespace {
+
+constexpr const char* kProgram = "qemu-system-x86_64";
+// A VM's record keeps 400 bytes of the reason why it could not start.
+constexpr size_t kErrorsKept = 300;
+constexpr int kCannotExecute = 127;
+
+[[noreturn]] void become_qemu(pid_t parent, const std::vector<char*>& argv, const std::vector<int>& inherited,
+                              int errors) {
+  // A guest must never run without its watchdog.
+  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
+  // Those that the agent was given are for making taps.
+  ::prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0);
+  for (const int fd : {hypervisor::kChannelFd, hypervisor::kAgentListenerFd}) ::fcntl(fd, F_SETFD, FD_CLOEXEC);
+  for (const int fd : inherited) ::fcntl(fd, F_SETFD, 0);
+  ::dup2(errors, STDERR_FILENO);
+  ::execvp(argv[0], argv.data());
+  ::_exit(kCannotExecute);
+}
+
+}  // namespace
+
+CommandLine bare_qemu(bool kvm) {
+  CommandLine command{{kProgram, "-nodefaults", "-no-user-config", "-S"}};
+  command.add("-display", "none");
+  command.add("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny");
+  command.add("-accel", kvm ? "kvm" : "tcg,tb-size=64");
+  return command;
+}
+
+Process::Process(CommandLine command) {
+  Descriptor their_monitor;
+  Descriptor their_errors;
+  std::tie(monitor_, their_monitor) = hypervisor::socket_pair();
+  std::tie(errors_, their_errors) = hypervisor::socket_pair();
+  command.add("-chardev", "socket,id=qmp,fd=" + command.pass(their_monitor.get()));
+  command.add("-mon", "qmp,mode=control");
+  std::vector<char*> argv(command.words.size() + 1);
+  std::ranges::transform(command.words, argv.begin(), [](std::string& word) { return word.data(); });
+
+  const pid_t parent = ::getpid();
+  pid_ = ::fork();
+  if (pid_ < 0) throw_system_error("cannot start QEMU");
+  if (pid_ == 0) become_qemu(parent, argv, command.descriptors, their_errors.get());
+}
+
+// It is not waited for, since its storage may hang.
+Process::~Process() {
+  if (pid_ != 0) ::kill(pid_, SIGKILL);
+}
+
+std::string Process::read_errors() {
+  std::array<char, 16 << 10> bytes{};
+  const ssize_t length = errors_ ? ::recv(errors_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT) : -1;
+  if (length == 0) errors_ = {};
+  std::string text(bytes.data(), std::max<ssize_t>(length, 0));
+  recent_errors_ += text;
+  recent_errors_.erase(0, recent_errors_.size() - std::min(recent_errors_.size(), bytes.size()));
+  return text;
+}
+
+std::string Process::last_error() const {
+  std::string line = recent_errors_.substr(0, recent_errors_.find_last_not_of('\n') + 1);
+  // A line that begins without the program's name is a hint, which belongs to the one before.
+  if (const size_t start = line.rfind(kProgram); start != std::string::npos)
+    line.erase(0, start + std::strlen(kProgram));
+  // This is an option that QEMU quotes before it says what is wrong with it.
+  if (const size_t end = line.find("}: "); end != std::string::npos) line.erase(0, end + 1);
+  line = line.substr(std::min(line.size(), line.find_first_not_of(": ")), kErrorsKept);
+  std::ranges::replace_if(
+      line, [](unsigned char letter) { return letter < ' ' || letter > '~'; }, ' ');
+  return line;
+}
+
+std::string Process::describe_exit() {
+  int status = 0;
+  // Any thread that was being traced has to be reaped first. An agent's VMs are in other process groups.
+  for (pid_t ended = 0; ended != pid_ && ended >= 0;) ended = ::waitpid(0, &status, __WALL);
+  pid_ = 0;
+  read_errors();
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotExecute && recent_errors_.empty()) {
+    return fmt::format("cannot run {}; install QEMU 10", kProgram);
+  }
+  const std::string how = WIFSIGNALED(status) ? fmt::format("QEMU was ended by SIG{}", ::sigabbrev_np(WTERMSIG(status)))
+                                              : "QEMU has exited";
+  return last_error().empty() ? how : how + ": " + last_error();
+}
+
+}  // namespace baton::qemu

@@ -1,0 +1,50 @@
+// QEMU's process.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/descriptor.h"
+
+namespace baton::qemu {
+
+struct CommandLine {
+  std::vector<std::string> words;
+  // Those that the words name by number.
+  std::vector<int> descriptors;
+
+  void add(std::string flag, std::string value) { words.insert(words.end(), {std::move(flag), std::move(value)}); }
+  // Has QEMU inherit it, and returns its number.
+  std::string pass(int descriptor) { return std::to_string(descriptors.emplace_back(descriptor)); }
+};
+
+// What every QEMU is started with: no devices, no display and a sandbox. Its guest waits to be told to run.
+CommandLine bare_qemu(bool kvm);
+
+// QEMU dies with the thread that started it, and holds the VM's locks until then.
+class Process {
+ public:
+  explicit Process(CommandLine command);
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+  ~Process();
+
+  pid_t pid() const { return pid_; }
+  Descriptor take_monitor() { return std::move(monitor_); }
+
+  // What QEMU writes to its standard error must be read as it comes. This returns the new part.
+  int errors_fd() const { return errors_.get(); }
+  std::string read_errors();
+  // The last line of it.
+  std::string last_error() const;
+  // Once its monitor has closed: how it ended, and why.
+  std::string describe_exit();
+
+ private:
+  pid_t pid_ = 0;
+  Descriptor monitor_;
+  Descriptor errors_;
+  std::string recent_errors_;
+};
+
+}  // namespace baton::qemu

@@ -1,0 +1,234 @@
+// Sets QEMU up to be held in precopy, and follows its events.
+#include "qemu/machine/machine.h"
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <fstream>
+
+#include "base/scheduling.h"
+#include "base/system_error.h"
+#include "qemu/machine/command_line.h"
+
+namespace baton::qemu {
+namespace {
+
+constexpr Duration kAskAgainAfter = 1ms;
+// A guest that has just arrived may be refused because its disks are still locked, or its storage is away. It is the
+// only copy, so QEMU is asked for ever, but less often, and the log says why.
+constexpr Duration kLongRefusal = 1s;
+// A guest that is booting does not notice the button.
+constexpr Duration kPressAgainAfter = 3s;
+
+nlohmann::json capabilities() {
+  nlohmann::json list;
+  for (const char* name :
+       {"events", "return-path", "switchover-ack", "pause-before-switchover", "late-block-activate"}) {
+    list.push_back({{"capability", name}, {"state", true}});
+  }
+  return {{"capabilities", list}};
+}
+
+nlohmann::json parameters() {
+  constexpr uint64_t kUnlimitedBytesPerS = uint64_t{1} << 40;
+  constexpr uint64_t kLeftAtEndOfPass = 64 << 10;
+  // The agent paces the stream. QEMU begins a new pass once what is left would go within its downtime limit, so those
+  // two make that a fixed size. And it would announce the guest once it has loaded, which is before the grant.
+  return {{"max-bandwidth", kUnlimitedBytesPerS},
+          {"downtime-limit", 1},
+          {"avail-switchover-bandwidth", kLeftAtEndOfPass * 1000},
+          {"announce-rounds", 0}};
+}
+
+std::string threads_of(pid_t process) {
+  return "/proc/" + std::to_string(process) + "/task";
+}
+
+std::vector<Nic> nics_for(const VmName& vm, const v1::QemuSettings& settings) {
+  std::vector<Nic> nics;
+  nics.reserve(settings.nics_size());
+  for (int nic = 0; nic < settings.nics_size(); ++nic) {
+    nics.emplace_back(settings.nics(nic).bridge(), mac_of(vm, settings, nic));
+  }
+  return nics;
+}
+
+Descriptor memory_for(const v1::VmSpec& spec) {
+  if (!spec.qemu().compare_memory()) return {};
+  Descriptor file{::memfd_create("guest-memory", MFD_CLOEXEC)};
+  if (!file || ::ftruncate(file.get(), static_cast<off_t>(spec.memory_bytes())) != 0) {
+    throw_system_error("cannot make a file for the guest's memory");
+  }
+  return file;
+}
+
+}  // namespace
+
+void check_spec(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments) {
+  if (const std::string problem = problem_with(spec); !problem.empty()) throw std::runtime_error(problem);
+  for (const std::string& feature : features_needed_by(spec)) {
+    if (!arguments.features.contains(feature)) throw std::runtime_error("this host does not offer " + feature);
+  }
+}
+
+Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint64_t epoch, int device_port,
+                 bool incoming)
+    : arguments_(arguments),
+      spec_(std::move(spec)),
+      history_(arguments, epoch),
+      console_(arguments.run_dir / arguments.vm.value),
+      nics_(nics_for(arguments.vm, spec_.qemu())),
+      memory_(memory_for(spec_)),
+      process_(command_line(device_port, incoming)),
+      monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)) {
+  const auto on_vcpus = [this](const nlohmann::json& vcpus) {
+    std::set<pid_t> threads;
+    for (const auto& vcpu : vcpus) threads.insert(vcpu.at("thread-id").get<pid_t>());
+    throttle_.set_threads({threads.begin(), threads.end()});
+    // They have inherited the agent's short turns.
+    for (const pid_t thread : threads) set_haste(Haste::kNone, thread);
+  };
+  monitor_.post({.name = "migrate-set-capabilities", .arguments = capabilities()});
+  monitor_.post({.name = "migrate-set-parameters", .arguments = parameters()});
+  monitor_.post({.name = "query-cpus-fast", .on_return = on_vcpus});
+}
+
+CommandLine Machine::command_line(int device_port, bool incoming) const {
+  Attachments attachments{.console = console_.far_end(), .device_port = device_port, .memory = memory_.get()};
+  for (const Nic& nic : nics_) attachments.taps.push_back(nic.tap());
+  return qemu::command_line(spec_, arguments_, attachments, incoming);
+}
+
+void Machine::watch(hypervisor::Poller& poller) const {
+  poller.watch(monitor_.fd());
+  poller.watch(process_.errors_fd());
+  console_.watch(poller);
+  throttle_.watch(poller);
+  for (const Nic& nic : nics_) nic.watch(poller);
+  if (should_run_ && !running() && !continuing_) poller.wake_by(std::max(continue_at_, Time::clock::now()));
+  if (running()) poller.wake_by(press_power_button_at_);
+}
+
+void Machine::on_wake(const hypervisor::Poller& poller) {
+  for (Nic& nic : nics_) nic.on_wake(poller);
+  console_.on_wake(poller);
+  if (poller.ready(process_.errors_fd())) std::fputs(process_.read_errors().c_str(), stderr);
+  try {
+    if (poller.ready(monitor_.fd())) monitor_.on_readable();
+  } catch (const Monitor::Closed&) {
+    console_.flush();
+    const std::string how = process_.describe_exit();
+    if (powered_off_) throw PoweredOff{};
+    throw std::runtime_error(how);
+  }
+  throttle_.on_wake(running());
+  keep_running();
+  if (running() && Time::clock::now() >= press_power_button_at_) press_power_button();
+}
+
+void Machine::run(const std::string& from) {
+  if (!std::exchange(should_run_, true)) history_.on_asked_to_run(from);
+  keep_running();
+}
+
+void Machine::start(const std::string& from) {
+  for (const Nic& nic : nics_) {
+    if (from == "migration") nic.announce();
+  }
+  run(from);
+  if (nics_.empty()) return;
+  // A restarted guest may have changed hosts too. This also has a guest announce its own addresses, on each of its
+  // VLANs.
+  monitor_.post({.name = "announce-self", .arguments = {{"initial", 50}, {"step", 100}, {"max", 550}, {"rounds", 5}}});
+}
+
+void Machine::keep_running() {
+  if (!should_run_ || running() || continuing_ || Time::clock::now() < continue_at_) return;
+  continuing_ = true;
+  const auto on_return = [this](const nlohmann::json&) {
+    continuing_ = false;
+    continue_at_ = Time::clock::now() + kAskAgainAfter;
+    refusing_since_ = kNever;
+  };
+  monitor_.post({.name = "cont", .on_return = on_return, .on_error = std::bind_front(&Machine::on_cont_refused, this)});
+}
+
+void Machine::on_cont_refused(const std::string& why) {
+  const Time now = Time::clock::now();
+  continuing_ = false;
+  // The guest's state is beyond repair, as after an internal error of KVM's.
+  if (why.starts_with("Resetting the Virtual Machine is required") && !powered_off_) {
+    throw std::runtime_error("QEMU cannot go on with the guest: " + process_.last_error());
+  }
+  refusing_since_ = std::min(refusing_since_, now);
+  const bool lasting = now - refusing_since_ >= kLongRefusal;
+  continue_at_ = now + (lasting ? kLongRefusal : kAskAgainAfter);
+  if (lasting) std::fprintf(stderr, "QEMU will not run %s yet: %s\n", arguments_.vm.value.c_str(), why.c_str());
+}
+
+void Machine::stop() {
+  should_run_ = false;
+  stopping_ = true;
+  history_.on_asked_to_stop();
+  throttle_.on_wake(/*runs=*/false);
+  for (Nic& nic : nics_) nic.start_recording();
+  // It fails if a disk cannot be flushed. The guest has stopped all the same, and QEMU then fails the migration.
+  const auto on_answer = [this](const auto& /*answer*/) { stopping_ = false; };
+  monitor_.post({.name = "stop", .on_return = on_answer, .on_error = on_answer});
+}
+
+void Machine::press_power_button() {
+  monitor_.post({.name = "system_powerdown"});
+  press_power_button_at_ = Time::clock::now() + kPressAgainAfter;
+}
+
+void Machine::migrate(const std::string& command, const Descriptor& socket) {
+  migration_ = "none";
+  passes_ = 0;
+  pass_began_ = Time::clock::now();
+  // A refusal must end only the attempt.
+  const auto on_error = [this](const std::string& why) {
+    std::fprintf(stderr, "QEMU will not migrate %s: %s\n", arguments_.vm.value.c_str(), why.c_str());
+    migration_ = "failed";
+    monitor_.post({.name = "closefd", .arguments = {{"fdname", "stream"}}, .on_error = [](const std::string&) {}});
+  };
+  monitor_.post({.name = "getfd", .arguments = {{"fdname", "stream"}}, .descriptor = socket.get()});
+  monitor_.post({.name = command, .arguments = {{"uri", "fd:stream"}}, .on_error = on_error});
+}
+
+bool Machine::is_parked() const {
+  bool readable = false;
+  std::error_code error;
+  for (const auto& thread : std::filesystem::directory_iterator(threads_of(process_.pid()), error)) {
+    std::string call;
+    std::ifstream(thread.path() / "syscall") >> call;
+    if (call == std::to_string(SYS_sendmsg)) return true;
+    readable |= !call.empty();
+  }
+  return !readable;
+}
+
+void Machine::on_event(const std::string& name, const nlohmann::json& data) {
+  if (name == "MIGRATION") migration_ = data.at("status");
+  if (name == "SHUTDOWN") powered_off_ = data.at("guest");
+  if (name == "MIGRATION_PASS") {
+    ++passes_;
+    pass_began_ = Time::clock::now();
+  }
+  if (name != "RESUME" && name != "STOP") return;
+  running_ = name == "RESUME";
+  if (running_) return history_.on_running();
+  console_.flush();
+  history_.on_stopped();
+}
+
+void Machine::hurry(bool in_pause) {
+  if (std::exchange(hurried_, in_pause) == in_pause) return;
+  std::error_code error;
+  for (const auto& thread : std::filesystem::directory_iterator(threads_of(process_.pid()), error)) {
+    const pid_t id = std::stoi(thread.path().filename());
+    if (!throttle_.is_vcpu(id)) set_haste(in_pause ? Haste::kInPause : Haste::kShortTurns, id);
+  }
+}
+
+}  // namespace baton::qemu

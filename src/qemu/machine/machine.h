@@ -1,0 +1,101 @@
+// One QEMU and what is attached to it: whether its guest runs, and how far its migration has got.
+#pragma once
+
+#include "baton/v1/spec.pb.h"
+#include "hypervisor/ipc/poller.h"
+#include "hypervisor/ipc/vm_arguments.h"
+#include "qemu/machine/console.h"
+#include "qemu/machine/launch.h"
+#include "qemu/machine/monitor.h"
+#include "qemu/machine/run_history.h"
+#include "qemu/machine/throttle.h"
+#include "qemu/network/nic.h"
+
+namespace baton::qemu {
+
+// QEMU has exited because its guest switched itself off.
+struct PoweredOff : std::exception {};
+
+// Throws if the spec is wrong, or asks for what this host does not offer.
+void check_spec(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments);
+
+class Machine {
+ public:
+  // The spec must have passed check_spec(). Throws, and says why, if it cannot be run. `device_port` may be -1.
+  Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint64_t epoch, int device_port, bool incoming);
+
+  const v1::VmSpec& spec() const { return spec_; }
+  const char* accelerator() const { return arguments_.features.contains(kKvm) ? kKvm : kEmulation; }
+  // The file of the guest's memory. Only with compare_memory.
+  const Descriptor& memory() const { return memory_; }
+  Monitor& monitor() { return monitor_; }
+  Throttle& throttle() { return throttle_; }
+  std::vector<Nic>& nics() { return nics_; }
+  RunHistory& history() { return history_; }
+
+  void watch(hypervisor::Poller& poller) const;
+  // Throws once QEMU has exited.
+  void on_wake(const hypervisor::Poller& poller);
+
+  // QEMU refuses to run a guest while a migration is ending, so it is asked until it does.
+  void resume() { run("resume"); }
+  // The same for its first run here, of which the network must be told. `from` is vm.Standing.from.
+  void start(const std::string& from);
+  void stop();
+  bool should_run() const { return should_run_; }
+  // It is known to run, with no command on its way that would stop it. QEMU says RESUME a moment before its
+  // migration sees the guest as running, so `cont` must have been answered too.
+  bool running() const { return running_ && !stopping_ && !continuing_; }
+  void shut_down() { press_power_button_at_ = Time::clock::now(); }
+
+  // `command` is migrate or migrate-incoming, and QEMU gets a copy of the socket for it.
+  void migrate(const std::string& command, const Descriptor& socket);
+  // QEMU's MigrationStatus, since then.
+  const std::string& migration() const { return migration_; }
+  // How often it has read the dirty log since then, and when it last did. Each time begins a pass over the memory.
+  uint64_t passes() const { return passes_; }
+  Time pass_began() const { return pass_began_; }
+  // Whether one of its threads is blocked in writing to a socket, as only the migration's ever is. Also true if the
+  // kernel will not say.
+  bool is_parked() const;
+  std::string last_error() const { return process_.last_error(); }
+
+  // Real-time priority for the threads that a pause waits for, which are not the vCPUs.
+  void hurry(bool in_pause);
+
+ private:
+  CommandLine command_line(int device_port, bool incoming) const;
+  void run(const std::string& from);
+  void on_event(const std::string& name, const nlohmann::json& data);
+  void keep_running();
+  void on_cont_refused(const std::string& why);
+  void press_power_button();
+
+  const hypervisor::VmArguments& arguments_;
+  const v1::VmSpec spec_;
+  RunHistory history_;
+  Console console_;
+  std::vector<Nic> nics_;
+  Descriptor memory_;
+  Process process_;
+  Monitor monitor_;
+  Throttle throttle_;
+
+  bool should_run_ = false;
+  bool running_ = false;
+  // That command is unanswered.
+  bool stopping_ = false;
+  bool continuing_ = false;
+  Time continue_at_ = Time::min();
+  // Since when QEMU has refused to run the guest.
+  Time refusing_since_ = kNever;
+  Time press_power_button_at_ = kNever;
+  bool powered_off_ = false;
+  bool hurried_ = false;
+
+  std::string migration_;
+  uint64_t passes_ = 0;
+  Time pass_began_{};
+};
+
+}  // namespace baton::qemu

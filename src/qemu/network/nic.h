@@ -1,0 +1,58 @@
+// The host's side of one of a guest's NICs: a tap on a bridge, which goes away with the VM's processes.
+//
+// What is sent to a guest during its pause goes to the source, and a client would wait 200 ms before it sent it again.
+// So the source records those frames. The destination announces the guest as it starts it, which moves its address in
+// every switch. When the source hears that, it sends the frames again, and they now reach the destination.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/descriptor.h"
+#include "hypervisor/ipc/poller.h"
+#include "qemu/settings/settings.h"
+
+namespace baton::qemu {
+
+class Nic {
+ public:
+  // Throws if there is no such bridge, or the process lacks CAP_NET_ADMIN.
+  Nic(const std::string& bridge, const Mac& guest);
+
+  int tap() const { return tap_.get(); }
+
+  // On a destination, once QEMU has loaded the guest and set the tap up for it. This waits for the kernel's lock on all
+  // network devices, so it must come before the grant, while the watchdog still covers the pause.
+  void prepare_to_announce();
+  // Just before the guest runs.
+  void announce() const;
+
+  // On a source. Without CAP_NET_RAW nothing is recorded. Opening and closing take milliseconds, so the guest should
+  // run.
+  void open_recorder();
+  void close_recorder();
+  // The guest is about to stop, so it has had every frame so far.
+  void start_recording();
+  void watch(hypervisor::Poller& poller) const;
+  void on_wake(const hypervisor::Poller& poller);
+
+ private:
+  void take_frames();
+  void send_again(std::string& frame) const;
+
+  const Mac guest_;
+  Descriptor tap_;
+  Mac tap_address_{};
+  int tap_index_ = 0;
+  int bridge_index_ = 0;
+  int header_size_ = 0;
+
+  Descriptor recorder_;
+  bool recording_ = false;
+  bool runs_elsewhere_ = false;
+  // Each begins with a virtio header.
+  std::vector<std::string> frames_;
+  size_t recorded_bytes_ = 0;
+};
+
+}  // namespace baton::qemu

@@ -1,0 +1,37 @@
+// How a QEMU guest arrives on a host: what lands in the window is written to QEMU.
+#pragma once
+
+#include "hypervisor/handover/backend.h"
+#include "qemu/machine/machine.h"
+#include "qemu/memory_digest.h"
+#include "qemu/stream.h"
+
+namespace baton::qemu {
+
+class Receiver final : public handover::Receiver {
+ public:
+  Receiver(Machine& machine, const hypervisor::SharedLayout& shared);
+
+  void watch(hypervisor::Poller& poller) const;
+  // Call it after each wake's commands. Returns the news, if any.
+  std::optional<vm::Loading> on_wake();
+  // All of the VM has been sent, so its source may give it up.
+  bool finished() const { return finished_; }
+
+  void load(const vm::Load& load) override;
+  void finish(const peer::Finish& finish) override;
+  std::optional<peer::Seal> digest() override;
+
+ private:
+  const uint32_t number_;
+  Stream stream_;
+  Machine& machine_;
+  // This is closed once QEMU has closed its end.
+  Descriptor socket_;
+  uint64_t landed_ = 0;
+  uint64_t step_ = 0;
+  bool finished_ = false;
+  MemoryDigest memory_digest_;
+};
+
+}  // namespace baton::qemu

@@ -1,0 +1,243 @@
+// Takes QEMU's stream from a socket, as far as the agent asks.
+#include "qemu/sender.h"
+
+#include <sys/socket.h>
+
+#include "hypervisor/ipc/channel.h"
+#include "hypervisor/shape.h"
+
+namespace baton::qemu {
+namespace {
+
+constexpr Duration kLookWhileParking = 200us;
+// The watchdog gets its turn between two of these, and the agent sends one while the next is read.
+constexpr size_t kLargestRead = 1 << 20;
+// Pages of zeros fill a read slowly.
+constexpr Duration kLongestRead = 3ms;
+constexpr Duration kCountEvery = 100ms;
+// About what the vCPUs and the emulated devices come to.
+constexpr Bytes kMachineState = 384_KiB;
+// Flushing its disks may take QEMU a while, but an attempt should not wait for one that hangs.
+constexpr Duration kLongestSilence = 20s;
+// QEMU's message MIG_RP_MSG_SHUT, by which a destination says that it has loaded everything. Baton checks that by the
+// digest instead, so QEMU is told here, and no return path crosses the network.
+constexpr std::array<uint8_t, 8> kLoaded{0, 1, 0, 4, 0, 0, 0, 0};
+
+bool is_over(const std::string& status) {
+  return status == "completed" || status == "cancelled" || status == "failed";
+}
+
+}  // namespace
+
+void Sender::watch(hypervisor::Poller& poller) const {
+  const Time now = Time::clock::now();
+  if (mode_ == Mode::kParking) poller.wake_by(now + kLookWhileParking);
+  const bool takes_all = mode_ == Mode::kSaving || mode_ == Mode::kClosing;
+  if ((takes_all && socket_) || (read_ && may_receive())) poller.watch(socket_.get());
+  if (read_ && stream_->offset() > read_->began_at) poller.wake_by(read_->answer_by);
+  if (mode_ == Mode::kSaving && memory_digest_.under_way()) poller.wake_by(now);
+  if (const Time silent = machine_.monitor().silent_since(); stream_ && silent != kNever) {
+    poller.wake_by(silent + kLongestSilence);
+  }
+}
+
+void Sender::on_wake() {
+  if (mode_ == Mode::kParking && (machine_.is_parked() || !machine_.running())) mode_ = Mode::kPrecopy;
+  if (mode_ == Mode::kSaving) {
+    continue_switchover();
+    receive_unasked();
+  }
+  if (read_) serve_read();
+  if (mode_ == Mode::kIdle && machine_.running()) {
+    for (Nic& nic : machine_.nics()) nic.close_recorder();
+  }
+  if (mode_ != Mode::kClosing) return;
+  receive_unasked();
+  saved_ = std::vector<std::byte>();
+  saved_taken_ = 0;
+  if (!socket_ && is_over(machine_.migration())) mode_ = Mode::kIdle;
+}
+
+std::string Sender::trouble() const {
+  if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
+  if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
+  if (machine_.migration() == "failed") return "QEMU's migration failed: " + machine_.last_error();
+  if (machine_.monitor().silent_since() <= Time::clock::now() - kLongestSilence) {
+    return "QEMU has not answered for " + baton::to_string(kLongestSilence);
+  }
+  // It was read during the pause, or the kernel would not say that it was not parked.
+  const bool went_ahead = machine_.migration() == "pre-switchover" && machine_.should_run();
+  return went_ahead ? "QEMU had begun its switchover, so the pause could be undone only by starting again" : "";
+}
+
+void Sender::start_streams() {
+  stream_.emplace(shared_);
+  Descriptor far_end;
+  std::tie(socket_, far_end) = hypervisor::socket_pair();
+  mode_ = Mode::kPrecopy;
+  continued_ = false;
+  round_ends_at_.reset();
+  memory_digest_ = {};
+  // The firmware and each page's header come on top.
+  dirty_ = DirtyEstimate(Bytes{machine_.spec().memory_bytes()} * 101 / 100 + 1_MiB);
+  machine_.migrate("migrate", far_end);
+  report();
+}
+
+void Sender::close() {
+  read_.reset();
+  if (mode_ != Mode::kIdle && mode_ != Mode::kClosing) {
+    mode_ = Mode::kClosing;
+    stream_.reset();
+    machine_.monitor().post({.name = "migrate_cancel"});
+  }
+  machine_.resume();
+}
+
+void Sender::query() {
+  round_ends_at_.reset();
+  count([this] { report(); });
+}
+
+void Sender::count(std::function<void()> then) {
+  counted_at_ = Time::clock::now();
+  const auto on_return = [this, then = std::move(then)](const nlohmann::json& info) {
+    if (!stream_) return;
+    if (info.contains("ram") && machine_.passes() > 0) {
+      const nlohmann::json& ram = info["ram"];
+      const uint64_t pages = ram.at("normal").get<uint64_t>() + ram.at("duplicate").get<uint64_t>();
+      dirty_.on_counters(
+          {hypervisor::kPage * pages, Bytes{ram.at("remaining").get<uint64_t>()}, machine_.pass_began()});
+    }
+    if (then) then();
+  };
+  machine_.monitor().post({.name = "query-migrate", .on_return = on_return});
+}
+
+void Sender::throttle(uint32_t percent) {
+  if (percent == machine_.throttle().percent()) return;
+  machine_.throttle().set(percent);
+  machine_.history().on_throttle(percent);
+}
+
+void Sender::prepare_to_stop() {
+  if (read_) answer_read();
+  for (Nic& nic : machine_.nics()) nic.open_recorder();
+  if (!machine_.is_parked()) mode_ = Mode::kParking;
+}
+
+Time Sender::stop() {
+  const Time asked_at = Time::clock::now();
+  machine_.stop();
+  report();
+  return asked_at;
+}
+
+void Sender::read(const vm::Read& read) {
+  for (const vm::Read::Device& request : read.devices()) {
+    if (request.device() != stream_number(shared_)) continue;
+    if (read_) answer_read();
+    read_ = {.limit = request.limit(), .began_at = stream_->offset(), .answer_by = Time::clock::now() + kLongestRead};
+    // None of the stream is initial state. And until stop-copy, a guest that is stopped must stay parked.
+    if (request.initial_only() || (mode_ != Mode::kSaving && !machine_.should_run())) return answer_read();
+    // QEMU first ends the pass in which it was parked. Only the next has what the guest has written since.
+    if (!round_ends_at_) round_ends_at_ = machine_.passes() + 2;
+    serve_read();
+  }
+}
+
+void Sender::serve_read() {
+  const uint64_t limit = std::min(read_->limit, read_->began_at + kLargestRead);
+  for (size_t length = 1; length > 0 && (mode_ == Mode::kSaving || may_receive()); stream_->advance(length)) {
+    const std::span<std::byte> room = stream_->next(limit);
+    length = mode_ == Mode::kSaving ? take_saved(room) : receive(room);
+  }
+  const Time now = Time::clock::now();
+  const bool has_some = stream_->offset() > read_->began_at;
+  const bool is_full = stream_->offset() >= limit;
+  if (mode_ == Mode::kSaving) return has_some || is_full || !socket_ ? answer_read() : void();
+
+  if (now >= counted_at_ + kCountEvery && machine_.monitor().idle()) count();
+  const bool round_is_over = machine_.passes() >= round_ends_at_.value_or(0);
+  if (!round_is_over && !is_full && !(has_some && now >= read_->answer_by)) return;
+  answer_read();
+  if (!round_is_over) return;
+  // This ends the agent's round. It asks what is really left before it decides anything.
+  statuses_.mutable_devices()->rbegin()->set_dirty_bytes(0);
+  round_ends_at_.reset();
+}
+
+void Sender::answer_read() {
+  read_.reset();
+  report().set_read(true);
+}
+
+size_t Sender::receive(std::span<std::byte> into) {
+  if (!socket_ || into.empty()) return 0;
+  const ssize_t length = ::recv(socket_.get(), into.data(), into.size(), MSG_DONTWAIT);
+  if (length == 0 || (length < 0 && errno != EAGAIN)) socket_ = {};
+  if (length <= 0) return 0;
+  if (stream_) stream_->hash(into.first(length));
+  dirty_.on_read(Bytes{static_cast<uint64_t>(length)});
+  return length;
+}
+
+void Sender::receive_unasked() {
+  static std::array<std::byte, kLargestRead> bytes;
+  saved_.insert(saved_.end(), bytes.begin(), bytes.begin() + receive(bytes));
+}
+
+size_t Sender::take_saved(std::span<std::byte> into) {
+  const size_t length = std::min(into.size(), saved_.size() - saved_taken_);
+  std::copy_n(saved_.data() + saved_taken_, length, into.data());
+  saved_taken_ += length;
+  if (saved_taken_ == saved_.size()) {
+    saved_.clear();
+    saved_taken_ = 0;
+  }
+  return length;
+}
+
+void Sender::save() {
+  machine_.history().on_switchover();
+  mode_ = Mode::kSaving;
+  on_wake();
+}
+
+void Sender::continue_switchover() {
+  if (machine_.migration() != "pre-switchover" || std::exchange(continued_, true)) return;
+  // It is refused only if the migration has failed meanwhile.
+  machine_.monitor().post(
+      {.name = "migrate-continue", .arguments = {{"state", "pre-switchover"}}, .on_error = [](const std::string&) {}});
+  ::send(socket_.get(), kLoaded.data(), kLoaded.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+std::optional<vm::Stopped> Sender::saved() {
+  if (socket_ || machine_.migration() != "completed") return std::nullopt;
+  const std::optional<uint64_t> memory = memory_digest_.advance(machine_.memory());
+  if (!memory) return std::nullopt;
+  vm::Stopped stopped;
+  *stopped.mutable_seal() = stream_->seal(*memory);
+  machine_.history().on_saved(stopped.seal().digest());
+  vm::QemuHandover handover;
+  handover.set_accelerator(machine_.accelerator());
+  handover.set_step(machine_.history().step());
+  stopped.set_machine_state(handover.SerializeAsString());
+  return stopped;
+}
+
+vm::DeviceStatus& Sender::report() {
+  vm::DeviceStatus& status = *statuses_.add_devices();
+  status.set_device(stream_number(shared_));
+  status.set_offset(stream_->offset());
+  if (mode_ == Mode::kSaving) {
+    status.set_dirty_bytes(saved_.size() - saved_taken_);
+    status.set_ended(!socket_ && saved_.empty());
+  } else {
+    status.set_dirty_bytes(std::max<uint64_t>(dirty_.at(Time::clock::now(), machine_.pass_began()).count(), 1));
+    status.set_stop_copy_bytes(kMachineState.count());
+  }
+  return status;
+}
+
+}  // namespace baton::qemu

@@ -1,0 +1,38 @@
+// What a real guest's spec means: its defaults, its limits, and what it needs of a host.
+#pragma once
+
+#include <array>
+#include <set>
+#include <string>
+
+#include "base/ids.h"
+#include "baton/v1/spec.pb.h"
+
+namespace baton::qemu {
+
+// A running guest depends on these, so they never change.
+inline constexpr const char* kDefaultMachineType = "pc-q35-10.0";
+inline constexpr const char* kDefaultCpuModel = "qemu64";
+
+// Within the storage that the hosts share.
+inline constexpr const char* kImageFolder = "images";
+
+// Of v1.HostSpec.features. A guest moves only between hosts that have the same one of these two.
+inline constexpr const char* kKvm = "accelerator:kvm";
+inline constexpr const char* kEmulation = "accelerator:emulation";
+
+using Mac = std::array<uint8_t, 6>;
+
+uint32_t vcpus_of(const v1::QemuSettings& settings);
+std::string machine_type_of(const v1::QemuSettings& settings);
+std::string cpu_model_of(const v1::QemuSettings& settings);
+Mac mac_of(const VmName& vm, const v1::QemuSettings& settings, int nic);
+std::string to_string(const Mac& mac);
+
+// None, for a VM of another backend.
+std::set<std::string> features_needed_by(const v1::VmSpec& spec);
+
+// Empty if there is none. Every word that passes is safe on QEMU's command line.
+std::string problem_with(const v1::VmSpec& spec);
+
+}  // namespace baton::qemu

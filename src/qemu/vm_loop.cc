@@ -1,0 +1,202 @@
+// Hands each thing that falls due to the part that owns it.
+#include "qemu/vm_loop.h"
+
+#include <csignal>
+
+#include "base/scheduling.h"
+#include "hypervisor/handover/failure.h"
+#include "hypervisor/shape.h"
+
+namespace baton::qemu {
+namespace {
+
+// After an attempt, the agent may go on sending from the window for a moment.
+constexpr Duration kKeepWindowFor = 1s;
+
+// The agent maps none of the guest's memory.
+vm::Sharing only_a_window() {
+  vm::Sharing sharing;
+  sharing.add_window_sizes(hypervisor::window_size(hypervisor::machine_stream()).count());
+  return sharing;
+}
+
+}  // namespace
+
+int VmLoop::run() {
+  try {
+    serve();
+  } catch (const PoweredOff&) {
+    tell_powered_off();
+    return 0;
+  } catch (const std::exception& error) {
+    agent_.tell(handover::failed_event(handover_.attempt(), error));
+    if (may_have_a_grant_coming()) tell_never_ran();
+    agent_.flush();
+    return 1;
+  }
+  if (may_have_a_grant_coming()) tell_never_ran();
+  return 0;
+}
+
+// Returns if the process loses its agent before it has run its VM.
+void VmLoop::serve() {
+  for (;;) {
+    sleep();
+    if (machine_) machine_->on_wake(poller_);
+    if (sender_) sender_->on_wake();
+    if (devices_) devices_->on_wake(poller_, handover_);
+    if (!serve_agent()) return;
+    if (auto loading = receiver_ ? receiver_->on_wake() : std::nullopt) {
+      vm::Event event;
+      *event.mutable_loading() = std::move(*loading);
+      handover_.tell(handover_.attempt(), std::move(event));
+    }
+    if (devices_) devices_->after_commands();
+    handover_.on_time();
+    if (devices_) device_port_->on_wake(poller_, *devices_);
+    if (!sender_ || !own_window_) continue;
+    if (handover_.source()->tracking()) release_window_at_ = now() + kKeepWindowFor;
+    if (now() < release_window_at_) continue;
+    own_window_->release_windows();
+    release_window_at_ = kNever;
+  }
+}
+
+void VmLoop::sleep() {
+  handover_.report_devices();
+  agent_.flush();
+  agent_.watch(poller_);
+  if (machine_) machine_->watch(poller_);
+  if (sender_) sender_->watch(poller_);
+  if (receiver_) receiver_->watch(poller_);
+  if (devices_) devices_->watch(poller_, handover_);
+  if (devices_) device_port_->watch(poller_);
+  if (machine_) set_priority();
+  poller_.wake_by(std::min(handover_.next_wake(), release_window_at_));
+  poller_.wait();
+}
+
+// A source that has given up keeps it, to pass on the frames that it has recorded before it is ended.
+void VmLoop::set_priority() {
+  const handover::Destination* destination = handover_.destination();
+  const bool stopped = sender_ && (!machine_->should_run() || (in_pause_ && !machine_->running()));
+  const bool in_pause = destination ? destination->in_pause() : stopped;
+  const bool changed = std::exchange(in_pause_, in_pause) != in_pause;
+  // The devices lower it as soon as their own part is over.
+  if (in_pause && (changed || devices_)) set_haste(Haste::kWatchdog);
+  machine_->hurry(in_pause);
+  if (changed && !in_pause) set_haste(Haste::kShortTurns);
+}
+
+// Returns false if the process must exit.
+bool VmLoop::serve_agent() {
+  agent_.on_wake(poller_);
+  if (agent_.take_successor()) handover_.on_new_agent();
+  for (vm::Command command; agent_.take(command);) {
+    if (command.has_die()) std::raise(SIGKILL);
+    handover_.on_command(command);
+  }
+  return !agent_.take_loss() || handover_.on_agent_lost();
+}
+
+// Without this word the source could not resume, since the guest might have written to its disks here.
+void VmLoop::tell_never_ran() {
+  vm::Event event;
+  event.set_attempt(handover_.attempt());
+  event.mutable_never_ran();
+  drop_guest();
+  if (!agent_.connected() && !await_agent()) return;
+  agent_.tell(event);
+  agent_.flush();
+}
+
+// If the process just exited, the next agent would take that for a crash, and boot the guest again.
+void VmLoop::tell_powered_off() {
+  vm::Event event;
+  *event.mutable_powered_off() = handover_.standing();
+  drop_guest();
+  do {
+    agent_.tell(event);
+  } while (await_agent());
+}
+
+// The handover is not used again.
+void VmLoop::drop_guest() {
+  machine_.reset();
+  devices_.reset();
+  set_haste(Haste::kShortTurns);
+}
+
+// Until a new one has come. False if the process is told to die instead.
+bool VmLoop::await_agent() {
+  for (;;) {
+    agent_.flush();
+    agent_.watch(poller_);
+    poller_.wait();
+    agent_.on_wake(poller_);
+    if (agent_.take_successor()) return true;
+    for (vm::Command command; agent_.take(command);) {
+      if (command.has_die()) return false;
+    }
+    agent_.take_loss();
+  }
+}
+
+void VmLoop::tell_agent(vm::Event event) {
+  const bool shares = event.has_precopying() || event.has_receiving();
+  shares ? agent_.share(std::move(event), shared()) : agent_.tell(event);
+}
+
+void VmLoop::make_machine(const v1::VmSpec& spec, uint64_t epoch, bool incoming) {
+  check_spec(spec, arguments_);
+  if (spec.devices().empty()) {
+    own_window_ = std::make_unique<hypervisor::SharedLayout>(only_a_window());
+  } else {
+    device_port_ = std::make_unique<DevicePort>();
+  }
+  machine_ = std::make_unique<Machine>(arguments_, spec, epoch, device_port_ ? device_port_->far_end() : -1, incoming);
+  if (device_port_) devices_ = make_devices_(spec, epoch);
+}
+
+void VmLoop::make_senders() {
+  sender_ = std::make_unique<Sender>(*machine_, shared());
+  if (devices_) whole_sender_ = std::make_unique<WholeSender>(*sender_, devices_->sender());
+}
+
+handover::Sender& VmLoop::sender() {
+  if (whole_sender_) return *whole_sender_;
+  return *sender_;
+}
+
+std::string VmLoop::boot(const vm::Start& start, Bytes /*promised*/) {
+  std::string from = start.first_boot() ? "boot" : "restart";
+  make_machine(start.spec(), start.epoch(), /*incoming=*/false);
+  if (devices_) devices_->boot();
+  machine_->start(from);
+  make_senders();
+  return from;
+}
+
+handover::Receiver& VmLoop::receive(uint64_t attempt, const vm::Receive& receive, Bytes /*promised*/) {
+  make_machine(receive.spec(), receive.epoch(), /*incoming=*/true);
+  receiver_ = std::make_unique<Receiver>(*machine_, shared());
+  if (!devices_) return *receiver_;
+  whole_receiver_ = std::make_unique<WholeReceiver>(*receiver_, devices_->receive(attempt), stream_number(shared()));
+  return *whole_receiver_;
+}
+
+void VmLoop::arrive(uint64_t /*attempt*/) {
+  whole_receiver_.reset();
+  receiver_.reset();
+  machine_->start("migration");
+  if (devices_) devices_->arrive();
+  make_senders();
+  if (own_window_) release_window_at_ = now() + kKeepWindowFor;
+}
+
+bool VmLoop::starting() const {
+  if (receiver_) return !machine_->monitor().idle();
+  return machine_ && machine_->should_run() && !machine_->running();
+}
+
+}  // namespace baton::qemu

@@ -1,0 +1,67 @@
+// What a host's migrations are up against: its tenants' traffic, and lost packets.
+//
+// TCP gives every connection the same share, so one connection among many tenants' gets little. The host therefore
+// uses as many as it takes for its migrations to send as much as everything else that leaves it. If even one takes more
+// than that, it sets itself a limit.
+#pragma once
+
+#include "transport/tuning.h"
+
+namespace baton::transport {
+
+class Contention {
+ public:
+  explicit Contention(const Tuning& tuning) : tuning_(tuning) {}
+
+  void on_delivered(Bytes bytes) { sent_ += bytes; }
+  void on_retransmitted(Bytes bytes) { retransmitted_ += bytes; }
+  // The host is about to send. The first review comes soon, to see what the other traffic has without migrations.
+  void begin(Time now, Bytes sent_by_interface);
+  bool review_is_due(Time now) const { return now >= review_at_; }
+  // `wanted_more`: since the last review, it was the network that held the migrations back.
+  void review(Time now, Bytes sent_by_interface, Bytes in_flight, bool wanted_more, double weight);
+
+  // Other traffic is a large part of what leaves the host.
+  bool shares_its_link() const { return others_lately_ > most_together_ / 4; }
+  // Unknown unless that traffic takes the room that migrations leave it, or is being offered some.
+  Rate limit() const { return lower(limit_, for_half_); }
+  // Migrations have less than they aim for.
+  bool behind() const { return behind_; }
+  // To all destinations together.
+  Channel connections() const { return connections_; }
+  // Even the most connections were too few with the usual congestion control.
+  bool bold() const { return bold_; }
+  // Queues on its paths have lately overflowed, so a pause is likely to lose packets too.
+  bool lossy() const { return reviews_with_loss_ > 0.5; }
+
+ private:
+  void leave_room(Time now, double total, double others, bool wanted_more);
+  void leave_half(double own, double others);
+
+  const Tuning& tuning_;
+  // Since the last review.
+  Bytes sent_;
+  Bytes retransmitted_;
+  Time reviewed_at_{};
+  Time review_at_{};
+  Bytes sent_by_interface_;
+  Bytes in_flight_;
+
+  // In bytes a second: the most that the other traffic has lately had; the most that the interface has sent in all;
+  // and, while there is a limit, what it sends when nothing is held back.
+  double others_lately_ = 0;
+  double most_together_ = 0;
+  double full_ = 0;
+  Rate limit_;
+  Time next_offer_{};
+  // What the other traffic had before migrations crowded it; and a limit, while it has under half of that.
+  double uncrowded_ = 0;
+  Rate for_half_;
+  Channel connections_ = 1;
+  bool behind_ = false;
+  bool bold_ = false;
+  // A share of the last several.
+  double reviews_with_loss_ = 0;
+};
+
+}  // namespace baton::transport

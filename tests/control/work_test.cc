@@ -1,0 +1,165 @@
+// What a call or an event costs the controllers must not grow with the fleet or with its history.
+//
+// The mirror and its indexes are ordered containers, so a walk shows in the count of steps from one element to the
+// next. The linker sends each such step through this file.
+#include <fmt/core.h>
+
+#include "control/cluster/membership.h"
+#include "control/state/keys.h"
+#include "control/state/timelines.h"
+#include "tests/control/rig.h"
+
+namespace {
+thread_local size_t steps = 0;
+}  // namespace
+
+// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming, cert-dcl37-c, cert-dcl51-cpp)
+#define BATON_COUNT(function)                      \
+  extern "C" void* __real_##function(void* node);  \
+  extern "C" void* __wrap_##function(void* node) { \
+    ++steps;                                       \
+    return __real_##function(node);                \
+  }
+BATON_COUNT(_ZSt18_Rb_tree_incrementPSt18_Rb_tree_node_base)
+BATON_COUNT(_ZSt18_Rb_tree_incrementPKSt18_Rb_tree_node_base)
+BATON_COUNT(_ZSt18_Rb_tree_decrementPSt18_Rb_tree_node_base)
+BATON_COUNT(_ZSt18_Rb_tree_decrementPKSt18_Rb_tree_node_base)
+// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming, cert-dcl37-c, cert-dcl51-cpp)
+
+namespace baton::control {
+namespace {
+
+constexpr int kSmall = 2500;
+constexpr int kLarge = 7500;
+constexpr int kHostsInRack = 100;
+
+// Two controllers and four hosts take part. A third controller only beats, and its hosts only have records. Each of
+// those has a VM, and in its past a call that decided something, a migration and a drain.
+class SizedFleet : public Rig {
+ public:
+  explicit SizedFleet(int others) {
+    start_controllers(2);
+    for (const char* name : {"a", "b", "c", "d"}) add_host(name);
+    add_vm("vm", "a");
+    add_vm("other", "b");
+    wait(7s);
+    old_etag = call(&Api::get_vm, named("vm"))->etag();
+    beat();
+    wait(1s);
+    store::Transaction past;
+    std::string rack;
+    for (int i = 0; i < others; ++i) {
+      if (i % kHostsInRack == 0) rack = next_rack();
+      add_records(past, i, rack);
+    }
+    store.write(past);
+    // Until the voters have been chosen again.
+    wait(35s);
+  }
+
+  size_t steps_of(const std::function<void(SizedFleet&)>& work) {
+    const size_t before = steps;
+    const Time end = queue.now() + 2s;
+    work(*this);
+    queue.run_until(end);
+    return steps - before;
+  }
+
+  // From before all those calls.
+  std::string old_etag;
+
+ private:
+  void TestBody() override {}
+
+  void beat() {
+    store.write({.puts = {{keys::kMember + "third", ""}}});
+    queue.at(queue.now() + 300ms, [this] { beat(); });
+  }
+
+  // Of the third controller's.
+  std::string next_rack() {
+    for (;;) {
+      std::string rack = fmt::format("x{}", ++racks_tried_);
+      const auto ranks_lower = [&](const Node& node) {
+        return Membership::rank(node.name, rack) < Membership::rank("third", rack);
+      };
+      if (std::ranges::all_of(nodes, ranks_lower)) return rack;
+    }
+  }
+
+  void add_records(store::Transaction& transaction, int number, const std::string& rack) {
+    const uint64_t generation = parse_cluster_record(store.entries().at(keys::kCluster)).generation();
+    const std::string name = fmt::format("x{}", number);
+    const auto add = [&](const std::string& prefix, auto record, const std::string& text) {
+      transaction.puts.push_back({prefix + name, parse<decltype(record)>(text).SerializeAsString()});
+    };
+    add(keys::kHost, cluster::HostRecord{},
+        fmt::format("spec {{ name: '{}' rack: '{}' vm_slots: 1 }} run: 1 generation: {}", name, rack, generation));
+    add(keys::kVm, cluster::VmRecord{},
+        fmt::format("name: '{0}' owner: '{0}' running_run: 1 generation: {1}", name, generation));
+    add(keys::kReceipt, cluster::Receipt{}, fmt::format("decided: {0} created {{ order: {0} }}", number));
+    add(keys::kMigration, cluster::MigrationRecord{},
+        fmt::format("migration {{ name: '{0}' vm: '{0}' source: '{0}' state: COMPLETED }}", name));
+    add(keys::kDrain, cluster::DrainRecord{},
+        fmt::format("drain {{ name: '{0}' state: FINISHED }} hosts: '{0}'", name));
+    for (int topic = 0; number == 0 && topic < 256; ++topic) {
+      transaction.puts.push_back({keys::kTopic + std::to_string(topic), "decided"});
+    }
+  }
+
+  int racks_tried_ = 0;
+};
+
+TEST(Work, DoesNotGrowWithTheFleet) {
+  const std::vector<std::pair<std::string, std::function<void(SizedFleet&)>>> cases{
+      {"nothing", [](SizedFleet&) {}},
+      {"reads",
+       [](SizedFleet& fleet) {
+         EXPECT_TRUE(fleet.call(&Api::get_cluster, "").ok());
+         EXPECT_TRUE(fleet.call(&Api::get_vm, "name: 'vm'").ok());
+         EXPECT_TRUE(fleet.call(&Api::get_host, "name: 'a'").ok());
+         EXPECT_TRUE(fleet.call(&Api::list_vms, "host: 'a'").ok());
+         EXPECT_TRUE(fleet.call(&Api::list_migrations, "filter { vm: 'vm' }").ok());
+         EXPECT_TRUE(fleet.call(&Api::list_audit, "").ok());
+       }},
+      {"first pages",
+       [](SizedFleet& fleet) {
+         EXPECT_TRUE(fleet.call(&Api::list_vms, "").ok());
+         EXPECT_TRUE(fleet.call(&Api::list_hosts, "").ok());
+         EXPECT_TRUE(fleet.call(&Api::list_migrations, "").ok());
+         EXPECT_TRUE(fleet.call(&Api::list_drains, "").ok());
+       }},
+      {"lists of the few",
+       [](SizedFleet& fleet) {
+         EXPECT_TRUE(fleet.call(&Api::list_vms, "states: [MIGRATING, IN_DOUBT]").ok());
+         EXPECT_TRUE(fleet.call(&Api::list_hosts, "only_cordoned: true").ok());
+         EXPECT_TRUE(fleet.call(&Api::list_hosts, "states: [UNREACHABLE, FENCED]").ok());
+         EXPECT_TRUE(fleet.call(&Api::list_migrations, "filter { states: RUNNING }").ok());
+         EXPECT_TRUE(fleet.call(&Api::list_drains, "states: RUNNING").ok());
+       }},
+      {"metrics", [](SizedFleet& fleet) { EXPECT_GT(fleet.planner().controller.stats().hosts, 0); }},
+      {"a migration with an old etag",
+       [](SizedFleet& fleet) {
+         fleet.migrate("vm", fmt::format("destination: 'c' etag: '{}'", fleet.old_etag));
+         fleet.complete("vm");
+       }},
+      {"a new VM", [](SizedFleet& fleet) { fleet.add_vm("new", "d"); }},
+      {"a cordon",
+       [](SizedFleet& fleet) {
+         EXPECT_TRUE(fleet.call(&Api::cordon_hosts, "selector { hosts: 'x7' } reason: 'test'").ok());
+       }},
+      {"a drain", [](SizedFleet& fleet) { fleet.drain(fleet.start_drain("selector { hosts: 'x8' }")); }},
+      {"a controller's death", [](SizedFleet& fleet) { fleet.other_than(fleet.planner()).kill(); }},
+  };
+  SizedFleet small{kSmall};
+  SizedFleet large{kLarge};
+  for (const auto& [name, work] : cases) {
+    const size_t few = small.steps_of(work);
+    // A single walk over anything would take all of that difference.
+    EXPECT_LT(large.steps_of(work), few + (kLarge - kSmall) / 4) << name;
+    EXPECT_GT(few, 0) << name;
+  }
+}
+
+}  // namespace
+}  // namespace baton::control

@@ -1,0 +1,88 @@
+// Two taps on one bridge, as a guest has while it moves. The test plays QEMU, and a client on the bridge.
+#include "qemu/network/nic.h"
+
+#include <gmock/gmock.h>
+#include <linux/if_packet.h>
+#include <net/if.h>
+#include <sched.h>
+#include <sys/socket.h>
+
+#include <thread>
+
+namespace baton::qemu {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr Mac kGuest{2, 0, 0, 0, 0, 2};
+constexpr size_t kVirtioHeader = 10;
+// Two addresses, and a type that is set aside for experiments.
+const std::string kToGuest("\2\0\0\0\0\2\2\0\0\0\0\1\x88\xb5", 14);
+
+void send_to_guest(const std::string& text) {
+  const Descriptor socket{::socket(AF_PACKET, SOCK_RAW, 0)};
+  const sockaddr_ll bridge{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(::if_nametoindex("br0"))};
+  const std::string frame = kToGuest + text;
+  ASSERT_GT(
+      ::sendto(socket.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&bridge), sizeof bridge),
+      0);
+}
+
+// Of the test's own frames, up to the one that says "end".
+std::vector<std::string> heard_by(const Nic& guest, Nic& source) {
+  std::vector<std::string> texts;
+  hypervisor::Poller poller;
+  for (const Time give_up = Time::clock::now() + 60s; Time::clock::now() < give_up;) {
+    poller.watch(guest.tap());
+    source.watch(poller);
+    poller.wake_by(give_up);
+    poller.wait();
+    source.on_wake(poller);
+    std::string frame(2000, '\0');
+    frame.resize(std::max<ssize_t>(::read(guest.tap(), frame.data(), frame.size()), 0));
+    if (frame.size() < kVirtioHeader + kToGuest.size() || frame.substr(kVirtioHeader + 12, 2) != kToGuest.substr(12))
+      continue;
+    if (frame.ends_with("end")) return texts;
+    texts.push_back(frame.substr(kVirtioHeader + kToGuest.size()));
+  }
+  throw std::runtime_error("the last frame never came");
+}
+
+// In a thread, whose network namespace goes away with it.
+void on_a_bridge(const std::function<void()>& test) {
+  bool possible = false;
+  std::jthread([&] {
+    possible = ::access("/dev/net/tun", W_OK) == 0 && ::unshare(CLONE_NEWNET) == 0 &&
+               std::system("ip link add br0 address 02:00:00:00:00:01 up type bridge") == 0;
+    if (!possible) return;
+    EXPECT_NO_THROW(test());
+  }).join();
+  if (!possible) GTEST_SKIP() << "this needs root, for a network namespace and a tap";
+}
+
+TEST(Nic, WhatCameDuringThePauseReachesTheDestinationOnceAndInOrder) {
+  on_a_bridge([] {
+    Nic source("br0", kGuest);
+    Nic destination("br0", kGuest);
+    // A bridge's port forwards a moment after it has come up.
+    while (std::system("test $(bridge link | grep -c forwarding) = 2") != 0) continue;
+    source.announce();
+    source.open_recorder();
+    send_to_guest("before the pause");
+    send_to_guest("end");
+    EXPECT_THAT(heard_by(source, source), ElementsAre("before the pause"));
+
+    source.start_recording();
+    for (const char* text : {"first", "second", "end"}) send_to_guest(text);
+    destination.announce();
+    EXPECT_THAT(heard_by(destination, source), ElementsAre("first", "second"));
+
+    destination.announce();
+    send_to_guest("end");
+    EXPECT_THAT(heard_by(destination, source), IsEmpty());
+  });
+}
+
+}  // namespace
+}  // namespace baton::qemu

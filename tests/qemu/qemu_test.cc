@@ -1,0 +1,160 @@
+// baton-qemu keeps the contract of every VM process, and copes with what only QEMU can do wrong.
+#include <csignal>
+
+#include "hypervisor/ipc/channel.h"
+#include "hypervisor/ipc/run_folder.h"
+#include "qemu/machine/monitor.h"
+#include "tests/hypervisor/contract/contract.h"
+#include "tests/qemu/qemu_host.h"
+#include "tests/support/text_format.h"
+
+namespace baton::contract {
+
+struct Qemu {
+  using World = sim::testing::World;
+  using Host = qemu::QemuHost;
+  static constexpr bool kThrottles = true;
+  static constexpr Duration kTimeToResume = 7ms;
+  static std::string obstacle() { return qemu::has_qemu_10() ? "" : "this needs QEMU 10"; }
+  static v1::VmSpec spec() {
+    return parse<v1::VmSpec>("memory_bytes: 33554432 backend: 'qemu' qemu { kernel: 'guest' }");
+  }
+};
+
+INSTANTIATE_TYPED_TEST_SUITE_P(Real, Contract, Qemu);
+
+struct QemuWithDevices : Qemu {
+  static v1::VmSpec spec() {
+    v1::VmSpec spec = Qemu::spec();
+    *spec.add_devices() =
+        parse<v1::DeviceGroup>("count: 2 model: 'a1' initial_bytes: 65536 state_bytes: 262144 final_bytes: 4096");
+    return spec;
+  }
+};
+
+INSTANTIATE_TYPED_TEST_SUITE_P(RealWithDevices, Contract, QemuWithDevices);
+
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+using RealGuest = Contract<Qemu>;
+
+TEST_F(RealGuest, MovesBackAndForthWhileItWritesWithUndonePausesOnTheWay) {
+  source.start(spec);
+  ASSERT_TRUE(source.matches_reference(spec));
+  DrivenHost* from = &source;
+  DrivenHost* to = &destination;
+  for (uint64_t attempt = 1; attempt <= 10; ++attempt, std::swap(from, to)) {
+    Mover mover(world, *from, *to, spec, attempt);
+    for (int pause = 0; pause < 3; ++pause) {
+      for (const uint64_t goal = mover.status(0).offset() + (1_MiB).count(); mover.status(0).offset() < goal;) {
+        mover.copy_devices();
+      }
+      mover.pause();
+      from->send(attempt, "resume {}");
+      from->await(Event::kResumed);
+    }
+    mover.complete();
+    ASSERT_TRUE(to->matches_reference(spec));
+  }
+}
+
+TEST_F(RealGuest, AFlippedBitNeverPassesForTheSourcesState) {
+  source.start(spec);
+  ASSERT_TRUE(source.matches_reference(spec));
+  Mover mover = retry(1);
+  mover.pause();
+  const vm::Stopped stopped = mover.stop_copy();
+  mover.corrupt_next_chunk(500'000);
+  EXPECT_NE(mover.finish(stopped).digest(), stopped.seal().digest());
+}
+
+TEST_F(RealGuest, QemuDiesWithItsWatchdogEvenWithNoAgent) {
+  source.start(spec);
+  const pid_t watchdog = source.pid();
+  source.lose_agent();
+  ::kill(watchdog, SIGKILL);
+  const hypervisor::RunFolder folder(source.options().run_dir / kVm.value);
+  world.run_until([&] { return folder.try_remove(); });
+  EXPECT_TRUE(source.start_agent().empty());
+}
+
+TEST_F(RealGuest, ASpecCanNameOnlyAnImageOfTheHosts) {
+  std::filesystem::create_symlink(BATON_TEST_GUEST, world.folder / "images/link");
+  const std::pair<const char*, const char*> refusals[] = {{"missing", "there is no image"},
+                                                          {"../images/guest", "cannot name an image"},
+                                                          {BATON_TEST_GUEST, "cannot name an image"},
+                                                          {"guest,guest", "cannot name an image"},
+                                                          {"link", "leads out of"}};
+  for (const auto& [kernel, why] : refusals) {
+    spec.mutable_qemu()->set_kernel(kernel);
+    EXPECT_THAT([&] { source.start(spec); }, ThrowsMessage<std::runtime_error>(HasSubstr(why)));
+  }
+}
+
+TEST_F(RealGuest, AThrottledGuestsVcpuIsHeldAndLetGo) {
+  Mover mover = begin();
+  const auto is_held = [&] { return source.vcpu_state() == 't'; };
+  source.send(1, "throttle: 99");
+  world.run_until(is_held);
+  // The pause needs the vCPU's thread.
+  mover.pause();
+  source.send(1, "resume {}");
+  source.await(Event::kResumed);
+  world.run_until(is_held);
+  source.lose_agent();
+  world.run_until(std::not_fn(is_held));
+  EXPECT_TRUE(source.matches_reference(spec));
+}
+
+TEST_F(RealGuest, TheFullComparisonFindsAPageThatTrackingMissed) {
+  spec.mutable_qemu()->set_compare_memory(true);
+  source.start(spec);
+  ASSERT_TRUE(source.matches_reference(spec));
+  retry(1).complete();
+
+  Mover mover(world, destination, source, spec, 2);
+  // To the end of the first round.
+  do {
+    mover.copy_devices();
+  } while (mover.status(0).dirty_bytes() > 0);
+  destination.write_behind_qemus_back(20_MiB);
+  mover.pause();
+  const vm::Stopped stopped = mover.stop_copy();
+  const peer::Seal verified = mover.finish(stopped);
+  EXPECT_EQ(verified.step(), stopped.seal().step());
+  EXPECT_NE(verified.digest(), stopped.seal().digest());
+}
+
+class MonitorTest : public ::testing::Test {
+ protected:
+  void qemu_says(const std::string& text) {
+    ASSERT_EQ(::write(ends.second.get(), text.data(), text.size()), text.size());
+    monitor.on_readable();
+  }
+
+  std::pair<Descriptor, Descriptor> ends = hypervisor::socket_pair();
+  std::vector<std::string> heard;
+  qemu::Monitor monitor{std::move(ends.first), [this](const std::string& name, const auto&) { heard.push_back(name); }};
+};
+
+TEST_F(MonitorTest, MatchesAnswersToCommandsAmongEventsAndBrokenLines) {
+  monitor.post({.name = "cont", .on_error = [this](const std::string& why) { heard.push_back(why); }});
+  qemu_says("{\"return\": {}}\r\n{\"event\": \"STOP\"}\r\n{\"error\": {\"de");
+  EXPECT_FALSE(monitor.idle());
+  qemu_says("sc\": \"not yet\"}}\r\n");
+  EXPECT_TRUE(monitor.idle());
+  EXPECT_THAT(heard, ElementsAre("STOP", "not yet"));
+}
+
+TEST_F(MonitorTest, SaysThatAQemuIsTooOldOrHasGone) {
+  EXPECT_THAT([&] { qemu_says("{\"QMP\": {\"version\": {\"qemu\": {\"major\": 7, \"minor\": 2}}}}\n"); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("QEMU 7.2; install version 10")));
+  ends.second = {};
+  EXPECT_THAT([&] { monitor.on_readable(); }, ThrowsMessage<std::runtime_error>(HasSubstr("QEMU has exited")));
+}
+
+}  // namespace
+}  // namespace baton::contract

@@ -1,0 +1,71 @@
+// With default settings, a VM is given as long as its size and its path need.
+#include <gtest/gtest.h>
+
+#include "tests/simulator/scenarios/stage.h"
+#include "tests/support/text_format.h"
+
+namespace baton::simulator {
+namespace {
+
+// Nobody declares the links. Large grains, as hollow hosts have, keep the events few.
+Scenario one_vm(const std::string& spec, Rate link) {
+  Scenario scenario{.fleet = {.racks = 2}};
+  scenario.fleet.hosts.resize(2, {.link = link});
+  transport::Tuning& tuning = scenario.fleet.tuning;
+  tuning.slack = 20ms;
+  tuning.smallest_chunk = tuning.worthwhile_chunk = tuning.largest_chunk = link.in(20ms);
+  scenario.fleet.vms.largest_device_window = tuning.largest_device_window = std::max(link.in(200ms), 8_MiB);
+  scenario.add_vm(host_name(0), {}).spec = parse<v1::VmSpec>(spec);
+  return scenario;
+}
+
+v1::Migration move(Stage& stage) {
+  stage.people.migrate(vm_name(0), host_name(1));
+  stage.world.run_for(1s);
+  stage.run_until_migrations_finish(3h);
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+  return stage.world.records.migrations.begin()->second;
+}
+
+Duration time_taken(const v1::Migration& migration) {
+  return from_ms(migration.finished_at() - migration.started_at());
+}
+
+TEST(DefaultDeadline, LetsTwoTebibytesAndEightLargeDevicesMove) {
+  Stage stage(one_vm("memory_bytes: 2199023255552 behaviour { dirty_bytes_per_s: 1e9 hot_fraction: 0.1 } "
+                     "devices { count: 8 model: 'a1' initial_bytes: 50000000 state_bytes: 85899345920 }",
+                     Rate{100e9 / 8}),
+              /*seed=*/1);
+  const v1::Migration migration = move(stage);
+  stage.expect_completed(1);
+  EXPECT_GT(time_taken(migration), 200s);
+}
+
+TEST(DefaultDeadline, FollowsAPathThatIsSlowerThanWasGuessed) {
+  Stage stage(one_vm("memory_bytes: 1000000000", Rate::of(5_MiB, 1s)), /*seed=*/1);
+  const v1::Migration migration = move(stage);
+  stage.expect_completed(1);
+  EXPECT_EQ(migration.attempts(), 1);
+  EXPECT_GT(time_taken(migration), 180s);
+  EXPECT_LE(from_ms(migration.settings().deadline_ms()), 6 * time_taken(migration));
+}
+
+TEST(DefaultDeadline, IsNotExtendedForAGuestThatNeverConverges) {
+  Stage stage(
+      one_vm("memory_bytes: 100000000 behaviour { dirty_bytes_per_s: 1e11 hot_fraction: 0.8 }", Rate::of(5_MiB, 1s)),
+      /*seed=*/1);
+  const v1::Migration migration = move(stage);
+  EXPECT_EQ(migration.state(), v1::Migration::FAILED);
+  EXPECT_EQ(migration.settings().deadline_ms(), 120'000);
+}
+
+TEST(DefaultDeadline, NeverReplacesOneThatWasGiven) {
+  Stage stage(one_vm("memory_bytes: 1000000000", Rate::of(5_MiB, 1s)), /*seed=*/1);
+  stage.scenario.settings.set_deadline_ms(120'000);
+  const v1::Migration migration = move(stage);
+  EXPECT_EQ(migration.failure().reason(), v1::REASON_DEADLINE);
+  EXPECT_EQ(migration.settings().deadline_ms(), 120'000);
+}
+
+}  // namespace
+}  // namespace baton::simulator

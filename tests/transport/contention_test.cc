@@ -1,0 +1,136 @@
+// A host's link, shared equally among its migrations' connections and its tenants' flows.
+#include "transport/scheduling/contention.h"
+
+#include <gtest/gtest.h>
+
+namespace baton::transport {
+namespace {
+
+constexpr Rate kLink{100e6};
+// What Contention allows for headers.
+constexpr double kWithHeaders = 1.05;
+
+class ContentionTest : public testing::Test {
+ protected:
+  ContentionTest() { contention.begin(now, counted); }
+
+  // Each is a share of the link, for one review.
+  void send(double own, double others, double weight = 1) {
+    const Bytes link = kLink.in(tuning.ping_every);
+    now += tuning.ping_every;
+    counted += Bytes{static_cast<uint64_t>((own + others) * link.real())};
+    contention.on_delivered(Bytes{static_cast<uint64_t>(own * link.real() / kWithHeaders)});
+    contention.review(now, counted, /*in_flight=*/{}, /*wanted_more=*/!contention.limit().known(), weight);
+  }
+
+  Rate limit_as_share() const { return {contention.limit().bytes_per_s * kWithHeaders / kLink.bytes_per_s}; }
+
+  // Returns the share that the migrations end up with, if each of their connections is as strong as `strength` flows.
+  double share_beside(double flows, double strength = 1, double weight = 1) {
+    send(0, 1);
+    double share = 0;
+    for (int review = 0; review < 200; ++review) {
+      const double own = strength * contention.connections();
+      share = lower({own / (own + flows)}, limit_as_share()).bytes_per_s;
+      send(share, 1 - share, weight);
+    }
+    return share;
+  }
+
+  const Tuning tuning;
+  Contention contention{tuning};
+  Time now = Time{} + 1h;
+  Bytes counted = 1_GiB;
+};
+
+TEST_F(ContentionTest, AloneOnItsLinkAHostUsesOneConnectionAndHasNoLimit) {
+  for (int review = 0; review < 20; ++review) send(1, 0);
+  EXPECT_EQ(contention.connections(), 1);
+  EXPECT_FALSE(contention.shares_its_link());
+  EXPECT_FALSE(contention.limit().known());
+}
+
+TEST_F(ContentionTest, ItUsesAboutAsManyConnectionsAsItsTenantsHave) {
+  EXPECT_NEAR(share_beside(5), 0.55, 0.05);
+  EXPECT_FALSE(contention.bold());
+}
+
+TEST_F(ContentionTest, AHostWithLittleLeftAsksForLess) {
+  EXPECT_LT(share_beside(5, /*strength=*/1, /*weight=*/0.3), 0.35);
+}
+
+TEST_F(ContentionTest, ItTurnsBoldOnlyOnceTheMostConnectionsAreTooFew) {
+  share_beside(4, /*strength=*/0.1);
+  EXPECT_EQ(contention.connections(), tuning.channels);
+  EXPECT_TRUE(contention.bold());
+}
+
+TEST_F(ContentionTest, TenantsThatOneConnectionWouldCrowdOutKeepTwoFifthsForGood) {
+  EXPECT_LT(share_beside(1, /*strength=*/20), 0.6);
+}
+
+TEST_F(ContentionTest, TenantsThatOtherHostsCrowdTooAreLeftHalfOfWhatTheyHad) {
+  send(0, 1);
+  // The room that this host leaves does not go to them.
+  for (int review = 0; review < 12; ++review) {
+    send(lower({0.7}, limit_as_share()).bytes_per_s, 0.3);
+    ASSERT_TRUE(contention.limit().known());
+  }
+  EXPECT_NEAR(limit_as_share().bytes_per_s, 0.48, 0.03);
+}
+
+TEST_F(ContentionTest, TenantsThatFallQuietCostLittleAndAreForgottenWithinSeconds) {
+  share_beside(1, /*strength=*/5);
+  constexpr int kReviews = 48;
+  double sum = 0;
+  for (int review = 0; review < kReviews; ++review) {
+    const double own = lower({1}, limit_as_share()).bytes_per_s;
+    send(own, 0);
+    sum += own;
+  }
+  EXPECT_GT(sum / kReviews, 0.97);
+  for (int review = 0; review < kReviews; ++review) {
+    send(1, 0);
+    EXPECT_FALSE(contention.limit().known());
+  }
+}
+
+TEST_F(ContentionTest, ALimitThatWasSetInAQuietMomentDoesNotLast) {
+  send(0, 1);
+  send(0.001, 0);
+  send(0.0005, 0);
+  EXPECT_FALSE(contention.limit().known());
+}
+
+TEST_F(ContentionTest, TenantsThatWantLittleCostLittleMoreThanThat) {
+  constexpr int kReviews = 100;
+  double sum = 0;
+  for (int review = 0; review < kReviews; ++review) {
+    const double own = lower({0.8}, limit_as_share()).bytes_per_s;
+    send(own, 0.2);
+    sum += own;
+  }
+  EXPECT_GT(sum / kReviews, 0.78);
+}
+
+TEST_F(ContentionTest, BytesThatAreStillInFlightAreNotTakenForOtherTraffic) {
+  const Bytes burst = kLink.in(tuning.ping_every);
+  contention.review(now + tuning.ping_every, counted + burst, /*in_flight=*/burst, /*wanted_more=*/true, /*weight=*/1);
+  EXPECT_FALSE(contention.shares_its_link());
+}
+
+TEST_F(ContentionTest, ItIsLossyForAWhileAfterSteadyLossesButNotAfterOneBurst) {
+  contention.on_retransmitted(1_MiB);
+  send(1, 0);
+  EXPECT_FALSE(contention.lossy());
+  for (int review = 0; review < 4; ++review) {
+    contention.on_retransmitted(8_KiB);
+    send(1, 0);
+  }
+  EXPECT_TRUE(contention.lossy());
+  for (int review = 0; review < 4; ++review) send(1, 0);
+  EXPECT_FALSE(contention.lossy());
+}
+
+}  // namespace
+}  // namespace baton::transport

@@ -1,0 +1,1 @@
+"""The action `rollout`, which both calls the API and crashes hosts."""
