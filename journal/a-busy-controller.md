@@ -76,7 +76,7 @@ planner. Sending the others a share bounds the same cost, and keeps every answer
 **Neither cause was found.** [Standby streams](standby-streams.md) replace the takeover that had slowed. No attempt was lost in two runs at 10,000 hosts with up to 700 migrations at once.
 With the whole drain (800 hosts, 2,000 at once) into 9,800 hosts, at a load of 100, attempts were lost in two ways:
 
-- 478 by a pause that was undone, while hollow processes lagged by 100 to 200 ms. That is the machine.
-- **Exactly 3 by redirection**, from hosts that were taken for slow though all links are equal. The rules for that have not changed since dec5fe2. The count fits, but one run proves nothing.
+- 478 by a pause that was undone, while hollow processes lagged by 100 to 200 ms. We took that for the machine, but [an idle one later showed as many](standby-streams.md#at-full-size).
+- **Exactly 3 by redirection**, from hosts that were taken for slow though all links are equal. The rules for that have not changed since dec5fe2. The count fits, but it was a wrong guess.
 
-A full run's controller logs settle it: look for `attempt_redirected`.
+Three full runs of b501d9b0 with six controllers lost 1, 0 and 3 attempts, **all by a pause that was undone**, and none by redirection. Why those pauses ran over is not known.

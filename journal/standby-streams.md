@@ -25,8 +25,29 @@ A host that arrives on its standby stream is not redirected, since a controller 
 | Before | 4 | 4.5 | 643 |
 | With standby streams | 6 | 1.7 | 721 |
 
-The runs differ in their number of controllers, and in more. **No takeover has been run at 40,000 hosts.** By arithmetic a controller then has 6,700 streams of each kind, at 120 KiB each.
+The runs differ in their number of controllers, and in more. At 40,000 hosts a controller has 6,700 streams of each kind, at 120 KiB each.
 A second loss within about 25 s of the first finds some hosts with no standby stream yet.
+
+## At full size
+
+`fleet.toml` with six controllers, in turn on an idle 32-core machine. "Before" is b501d9b0 with the same clients and dialling. "After" is bdc7e123, which also has the new transport and
+everything else of that round, so no figure here belongs to one change. Reads were hedged in the first two seeds, and not in the third.
+
+| Seeds 4301, 4302, 4303 | Before | After | Target |
+| --- | --- | --- | --- |
+| Last host served again, s | 10.3, 13.1, 20.7 | unfinished, 2.9, 3.1 | 2 after a crash, 4 after a pause |
+| API p99, ms | 181, 191, 2,268 | unfinished, 121, 162 | 50 |
+| A controller's memory, MiB | 1,765, 1,746, 1,768 | unfinished, 2,581, 2,592 | 3,072 |
+| Sound hosts called unreachable | 0, 1, 0 | 0, 0, 0 | 0 |
+| **Drain over floor** | 1.061, 1.071, 1.011 | **unfinished, 1.352, 1.295** | 1.02 |
+| **Attempts lost** | 1, 0, 3 | **468, 399, 400** | |
+| The cores waited for the machine's host, s | 20, 6, 15 | 14, 15, 4 | |
+
+**The drain has become worse, and the cause is not known.** In each later run, 370 to 440 attempts ended with a pause that was undone, and 22 to 29 were redirected from a host that was wrongly taken for slow.
+In the first, 6 also ran out of time for lack of bandwidth, and the run had not ended when it was stopped after 500 s. Hollow processes lagged by over 100 ms only 3 to 10 times a run.
+
+Both kinds of loss also showed before the new transport came in, in one run with standby streams at a load of 100 ([a-busy-controller](a-busy-controller.md#a-regression-between-dec5fe2-and-020)).
+So first run 6aaebab5, which has standby streams and the old transport. The whole drain into 9,800 hosts should be enough.
 
 ## Hedged reads
 
