@@ -160,6 +160,20 @@ groups:
         annotations:
           summary: "Unreachable hosts: {{ $value }}. Fence one only once it is certainly powered off."
 
+      - alert: BatonFenceHeld
+        expr: max by (reason) (baton_fencing_hosts_held) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Baton has not fenced {{ $value }} silent hosts that have VMs: {{ $labels.reason }}. See `baton fencing show`."
+
+      - alert: BatonPowerDeviceFailing
+        expr: max(baton_fencing_hosts_failing_check) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Hosts with a power device that fails its check: {{ $value }}. See `baton fencing show`."
+
       - alert: BatonControllerUnreached
         expr: baton_controllers_unreached > 0
         for: 5m

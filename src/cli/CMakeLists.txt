@@ -1,6 +1,6 @@
 baton_library(baton_cli
   SOURCES backup.cc client.cc hook.cc
-          local/console.cc
+          fencing/device_text.cc local/console.cc output/fencing_views.cc
           local/free_ports.cc local/guest.cc local/local_cluster.cc local/processes.cc local/vm_group.cc
           output/explain.cc output/policy_views.cc output/real_guest_views.cc
           output/rollout_views.cc output/screen.cc output/table.cc output/views.cc
@@ -13,6 +13,7 @@ baton_program(baton
           commands/cordon_commands.cc commands/drain_commands.cc commands/flags.cc commands/guest_commands.cc
           commands/host_commands.cc commands/migration_commands.cc commands/reboot_check.cc commands/record_commands.cc
           commands/label_command.cc commands/revocation_commands.cc commands/storage_commands.cc commands/vm_commands.cc
+          fencing/commands.cc fencing/events_command.cc fencing/restart_command.cc
           commands/real_guests/commands.cc local/real_guest_flags.cc
           commands/policy_commands.cc rollouts/commands.cc rollouts/worker.cc
   USES baton_behaviour_flags baton_cli baton_qemu_probe baton_settings)

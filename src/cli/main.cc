@@ -101,10 +101,12 @@ Exit run(int argc, char** argv) {
   add_record_commands(app, context);
   add_host_commands(app, context);
   add_rack_commands(app, context);
+  add_fencing_commands(app, context);
   add_vm_commands(app, context, behaviours);
   add_drain_commands(app, context);
   add_rollout_commands(app, context);
   add_migration_commands(app, context);
+  add_events_command(app, context);
   add_revocation_commands(app, context);
   add_storage_commands(app, context);
   add_completion_command(app, context);

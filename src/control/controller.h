@@ -42,6 +42,7 @@ struct Stats {
   std::map<std::string, size_t> down_vms;
   // Whether the records agree with the hosts.
   v1::Cluster cluster;
+  v1::Fencing fencing;
   uint64_t restored_at_revision = 0;
   size_t queued_migrations = 0;
   size_t running_migrations = 0;

@@ -99,6 +99,8 @@ class Observer {
   // Calls `done` on the agent's thread once the latest position would outlast a power cut, and never if the disk fails.
   // It may call it before returning, and may drop an earlier `done` that it has yet to call.
   virtual void sync_position(const std::function<void()>& done) { done(); }
+  // If it has a `beat_ms`, the host must beat that often once these calls stop: see beat/beat_file.h.
+  virtual void on_heartbeat(RunNumber /*run*/, const cluster::ControllerHeartbeat& /*heartbeat*/) {}
   // The store has no record of this run, and the agent has stopped work. A new one should be started at once.
   virtual void on_outdated() { on_superseded(); }
 };

@@ -17,6 +17,7 @@ class VmHealth {
 
   // Empty if there is nothing to say.
   std::string warning(Time now) const;
+  const std::vector<uint32_t>& hung_devices() const { return hung_devices_; }
 
  private:
   std::vector<uint32_t> hung_devices_;

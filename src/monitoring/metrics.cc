@@ -103,6 +103,21 @@ void Metrics::update(const control::Stats& stats) {
   migrations("running", stats.running_migrations);
   migrations("cleaning_up", stats.cleaning_migrations);
   update_rollout(stats.rollout);
+  update_fencing(stats.fencing);
+}
+
+void Metrics::update_fencing(const v1::Fencing& fencing) {
+  set_of_fleet("baton_fencing_hosts", "Hosts that have a power device.", fencing.hosts_with_devices());
+  set_of_fleet("baton_fencing_hosts_failing_check", "Those of them with a device that has failed its latest check.",
+               fencing.hosts_failing_check());
+  set_of_fleet("baton_fencing_recent_cuts", "Cuts of a host's power that count toward the limit now.",
+               fencing.recent_cuts());
+  for (int hold = v1::HostPower::SEEN_ALIVE; hold <= v1::HostPower::Hold_MAX; ++hold) {
+    const std::string& name = v1::HostPower::Hold_Name(hold);
+    set_of_fleet("baton_fencing_hosts_held", "Silent hosts with VMs, which Baton has neither fenced nor powered off.",
+                 fencing.hosts_held().contains(name) ? fencing.hosts_held().at(name) : 0,
+                 {{"reason", absl::AsciiStrToLower(name)}});
+  }
 }
 
 void Metrics::update_rollout(const std::optional<v1::Rollout>& unfinished) {

@@ -32,6 +32,7 @@ class Metrics : public control::Observer {
  private:
   using Counters = prometheus::Family<prometheus::Counter>;
 
+  void update_fencing(const v1::Fencing& fencing);
   void update_rollout(const std::optional<v1::Rollout>& unfinished);
   Counters& counters(const std::string& name, const std::string& help);
   prometheus::Histogram& histogram(const std::string& name, const std::string& help, std::vector<double> bounds);

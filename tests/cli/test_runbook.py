@@ -5,18 +5,8 @@ import shutil
 import socket
 
 from support.certificates import issue
-from support.cluster import PATIENCE_S, REPOSITORY, SLOW, SMALL, eventually
-
-
-def steps(cluster, entry, **names):
-    """A function for each block of commands. It runs them, and returns what they print."""
-    text = (REPOSITORY / "docs/runbook.md").read_text().split(f"\n## {entry}\n")[1].split("\n## ")[0]
-
-    def step(block):
-        commands = [[names.get(word, word) for word in line.split()[1:]] for line in block.splitlines()]
-        return lambda: "".join(cluster.run(*command).stdout for command in commands)
-
-    return [step(block) for block in re.findall(r"```sh\n(.*?)```", text, re.S)]
+from support.cluster import PATIENCE_S, SLOW, SMALL, eventually
+from support.runbook import steps
 
 
 def create_remembering_vm(cluster):

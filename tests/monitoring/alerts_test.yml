@@ -89,6 +89,21 @@ tests:
         eval_time: 190m
         exp_samples: [{ labels: '{alertname="BatonRolloutHalted"}', value: 1 }]
 
+  - name: Baton holds back on a host for a moment, and later for good, and a power device fails
+    interval: 30s
+    input_series:
+      - { series: baton_controller_planner, values: "1x120" }
+      - { series: 'baton_fencing_hosts_held{reason="partition"}', values: "0x19 1 0x40 1x60" }
+      - { series: 'baton_fencing_hosts_held{reason="cut_limit"}', values: "0x120" }
+      - { series: baton_fencing_hosts_failing_check, values: "1x120" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 10m15s, exp_samples: [] }
+      - expr: count by (alertname, reason) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{alertname="BatonFenceHeld",reason="partition"}', value: 1 }
+          - { labels: '{alertname="BatonPowerDeviceFailing"}', value: 1 }
+
   - name: certificates near their end, where people's may be short on purpose
     interval: 1m
     input_series:

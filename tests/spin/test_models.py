@@ -329,3 +329,29 @@ def test_claims_keep_one_copy_running_whatever_the_records_say(search, bounds):
 def test_each_weakening_of_claims_is_caught_and_the_rare_steps_are_taken(search, mistake, bounds, failure):
     result = search("claims", *mistake.split(), *CLAIM_BOUNDS[bounds].split(), cycles=False)
     assert result.failure == failure, result.output
+
+
+# The second shows that no VM runs twice even if a device is slower than Baton takes it to be.
+@pytest.mark.parametrize("defines", ["", "INTENT_EXPIRES_EARLY ONLY_COUNT_COPIES"])
+def test_power_fencing_survives_late_cuts_silent_devices_and_dying_planners(search, defines):
+    result = search("power", *defines.split(), cycles=False)
+    assert result.exhaustive_and_clean, result.output
+
+
+@pytest.mark.parametrize(
+    "mistake, failure",
+    [
+        ("SILENCE_MEANS_OFF", "ran_twice"),
+        ("NO_READING_BACK ONLY_COUNT_COPIES", "ran_twice"),
+        ("FENCE_ANY_RUN", "ran_twice"),
+        ("CUT_BEFORE_INTENT", "cut_a_returned_host"),
+        ("INTENT_KEEPS_NOBODY_OUT", "cut_a_returned_host"),
+        ("INTENT_EXPIRES_EARLY", "cut_a_returned_host"),
+        ("ANY_FENCE_ENDS_THE_INTENT", "cut_a_returned_host"),
+        ("ONLY_ITS_AUTHOR_SETTLES_AN_INTENT", "stuck"),
+        ("WITNESS", "witnessed"),
+    ],
+)
+def test_each_mistake_in_power_fencing_is_caught(search, mistake, failure):
+    result = search("power", *mistake.split(), cycles=False)
+    assert result.failure == failure, result.output

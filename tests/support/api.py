@@ -5,7 +5,7 @@ from pathlib import Path
 
 import grpc
 import pytest
-from workload.messages import pb
+from workload.messages import class_of, pb
 
 from .cluster import PATIENCE_S
 
@@ -37,7 +37,7 @@ class Api:
 
     def __getattr__(self, name):
         described = _SERVICE.methods_by_name[name]
-        request, response = getattr(pb, described.input_type.name), getattr(pb, described.output_type.name)
+        request, response = class_of(described.input_type), class_of(described.output_type)
         connect = self.channel.unary_stream if name.startswith("Watch") else self.channel.unary_unary
         method = connect(f"/baton.v1.Baton/{name}", request.SerializeToString, response.FromString)
         return lambda **fields: method(self._dated(name, request(**fields), "etag" in fields), timeout=PATIENCE_S)

@@ -208,12 +208,19 @@ FAST_HOSTS = [
     _target("phases", {"guest_lost_ms.max": 300}),
 ]
 _REAL_GUESTS = _target("real-guests", _at_most(1.2, 40) | {"blackout_ms.p99": 100})
-_NAMED = {case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS)}
+_DEAD_HOSTS = _target("dead-hosts", {"restart_s.max": 20, "powered_off": 1}, at_least={"powered_off": 1})
+_NAMED = {case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS, _DEAD_HOSTS)}
 PUBLIC = [_NAMED.get(name) or Case(name, name) for name in _public_drains()]
 
 _FEWER_MIGRATIONS = {count: with_migrations(count) for count in (20, 200)}
 BY_MIGRATIONS = _FEWER_MIGRATIONS | {2000: DRAIN_2000}
 BY_DEVICES = {count: with_devices(count) for count in (1, 2, 4, 8, 16)}
+
+FENCING = [
+    _DEAD_HOSTS,
+    Case("power-lost", "storms/power-lost", at_most={"restart_s.max": 45, "powered_off": 0}),
+    Case("half-cut-off", "storms/half-cut-off", at_most={"powered_off": 0}),
+]
 
 ROLLOUTS = [
     _target("rollout", {"rollout_over_floor": 1.3, "moves_per_vm": 1.15}),
@@ -232,4 +239,5 @@ PARTS = {
     "migrations": list(_FEWER_MIGRATIONS.values()),
     "devices": list(BY_DEVICES.values()),
     "rollouts": ROLLOUTS,
+    "fencing": FENCING,
 }

@@ -17,6 +17,8 @@ TITLES = {
     "migration_s.max": "Longest migration, s",
     "outage_after_heal_s.p99": "Outage after healing p99, s",
     "faults": "Faults",
+    "restart_s.max": "Slowest restart, s",
+    "powered_off": "Hosts powered off",
     "tenants_kept": "Tenants kept",
     "attempts_lost": "Attempts lost",
     "api_ms.p99": "API p99, ms",

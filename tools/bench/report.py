@@ -49,6 +49,7 @@ def write(results, folder):
         ),
         ("From 1 to 16 devices", cases.BY_DEVICES.values(), partial(_growth, "devices", cases.BY_DEVICES)),
         ("Rollouts", cases.ROLLOUTS, _rollouts),
+        ("Dead hosts", cases.FENCING, partial(_worst_runs, cases.FENCING)),
     ):
         is_measured = any(results.contenders(case) for case in measured)
         paragraphs += [f"## {title}", *(section(results, folder) if is_measured else ["Not measured."])]

@@ -76,6 +76,8 @@ def main():
     os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
     if plan.real_guests and (arguments.share is not None or arguments.merge):
         raise CannotRun("real guests run on one machine only, which has their network")
+    if plan.workload.fence_after_s and (arguments.share is not None or arguments.merge):
+        raise CannotRun("fence_after_s works on one machine only, which has the power switches")
     if arguments.make_certs:
         return share.make_certificates(plan, _programs(), arguments.out)
     if arguments.share is not None:

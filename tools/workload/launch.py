@@ -5,7 +5,7 @@ import os
 
 from . import CannotRun, history, reference, results, schema
 from .fleet import Fleet, Paths
-from .machine import delay, emulators, linux, sandbox, wall_clock
+from .machine import delay, emulators, linux, power_panel, sandbox, wall_clock
 from .machine.cores import Cores, confined_to
 from .machine.network import Fabric, Loopback
 from .real_guests import setup as real_guests
@@ -48,6 +48,10 @@ def _check_machine(plan, programs):
     needed = (*_PROGRAMS, "baton-hollow") if plan.hollow_processes else _PROGRAMS
     if plan.workload.steps_clocks:
         needed = (*needed, wall_clock.LIBRARY)
+    if plan.workload.fence_after_s:
+        needed = (*needed, "baton-power", "baton-beat")
+        if plan.real_hosts and (tools := power_panel.missing_tools()):
+            raise CannotRun(f"fence_after_s needs {', '.join(tools)}; run scripts/install workload")
     if missing := [name for name in needed if not os.access(programs / name, os.X_OK)]:
         raise CannotRun(f"{programs} lacks {', '.join(missing)}; run scripts/build")
     if plan.real_guests:

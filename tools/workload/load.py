@@ -24,6 +24,8 @@ def from_document(document):
     workload = schema.parse(schema.Workload, document)
     if not workload.hosts:
         raise Invalid("hosts", "needs at least one group")
+    if 0 < workload.fence_after_s < 1:
+        raise Invalid("fence_after_s", "must be 0, or at least 1")
     hosts = _by_name(workload.hosts, "hosts")
     vms = _by_name(workload.vms, "vms")
     _check_vms(workload.vms, hosts)

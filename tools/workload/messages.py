@@ -7,6 +7,8 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from pathlib import Path
+from typing import Any
 
 from . import REPOSITORY, CannotRun
 
@@ -38,8 +40,14 @@ def generated(name):
 
 sys.path.append(str(_generate()))
 pb = generated("v1.api")
+power_pb = generated("v1.power")
 progress_pb = generated("v1.progress")
 spec_pb = generated("v1.spec")
+
+
+def class_of(descriptor: Any) -> Any:
+    """Of a message of the API, whichever file declares it."""
+    return getattr(generated(f"v1.{Path(descriptor.file.name).stem}"), descriptor.name)
 
 
 def reason_name(failure):

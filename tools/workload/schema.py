@@ -236,6 +236,7 @@ class Workload:
     controllers: int = key(1, least=1)
     store_members: int = key(1, least=1)
     tls: bool = True
+    fence_after_s: float = key(0, most=86400)
     api_clients: int = 0
     api_hedge_ms: float = 25
     network: Network = Network()

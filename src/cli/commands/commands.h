@@ -27,6 +27,9 @@ void add_host_commands(CLI::App& app, Context& context);
 void add_host_set_command(CLI::App& host, Context& context);
 void add_host_label_command(CLI::App& host, Context& context);
 void add_rack_commands(CLI::App& app, Context& context);
+void add_fencing_commands(CLI::App& app, Context& context);
+void add_events_command(CLI::App& app, Context& context);
+void add_vm_restart_command(CLI::App& vm, Context& context);
 // host cordon, uncordon, undrain and safe-to-reboot.
 void add_cordon_commands(CLI::App& host, Context& context);
 void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend);

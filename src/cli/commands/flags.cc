@@ -80,14 +80,19 @@ bool is_empty(const v1::HostSelector& selector) {
   return selector.hosts().empty() && selector.racks().empty() && selector.labels().empty();
 }
 
-void add_states(CLI::App& command, const google::protobuf::EnumDescriptor& kind,
-                google::protobuf::RepeatedField<int>& states) {
+CLI::Option* add_choices(CLI::App& command, const std::string& name, const std::string& help,
+                         const google::protobuf::EnumDescriptor& kind, google::protobuf::RepeatedField<int>& chosen) {
   std::vector<std::string> words(kind.value_count());
   for (int i = 0; i < kind.value_count(); ++i) words[i] = absl::AsciiStrToLower(kind.value(i)->name());
   const auto add = [&](const std::string& word) {
-    states.Add(kind.FindValueByName(absl::AsciiStrToUpper(word))->number());
+    chosen.Add(kind.FindValueByName(absl::AsciiStrToUpper(word))->number());
   };
-  add_each(command, "--state", add, "Only those in these states", CLI::IsMember(words))->type_name("STATE");
+  return add_each(command, name, add, help, CLI::IsMember(words));
+}
+
+void add_states(CLI::App& command, const google::protobuf::EnumDescriptor& kind,
+                google::protobuf::RepeatedField<int>& states) {
+  add_choices(command, "--state", "Only those in these states", kind, states)->type_name("STATE");
 }
 
 CLI::Option* add_limit(CLI::App& command, size_t& limit) {

@@ -44,6 +44,9 @@ void add_settings(CLI::App& command, v1::Settings& settings);
 void add_selector(CLI::App& command, v1::HostSelector& selector);
 void add_force(CLI::App& command, const std::function<void()>& set);
 bool is_empty(const v1::HostSelector& selector);
+// A flag that takes values of the enum, in lower case.
+CLI::Option* add_choices(CLI::App& command, const std::string& name, const std::string& help,
+                         const google::protobuf::EnumDescriptor& kind, google::protobuf::RepeatedField<int>& chosen);
 // --state, with the values of the enum in lower case.
 void add_states(CLI::App& command, const google::protobuf::EnumDescriptor& kind,
                 google::protobuf::RepeatedField<int>& states);

@@ -34,6 +34,7 @@ void add_show(CLI::App& host, Context& context) {
 
 struct FenceArguments {
   v1::FenceHostRequest request;
+  v1::HostSelector selector;
   bool powered_off = false;
   std::optional<Duration> wait;
 };
@@ -83,12 +84,15 @@ std::vector<v1::Vm> await_recovery(Client& client, std::set<std::string> names, 
   }
 }
 
-void fence(Context& context, FenceArguments arguments) {
-  if (!arguments.powered_off) {
-    throw Error(Exit::kBadInput, fmt::format("if {} is in fact still running, fencing it makes its VMs run twice. Cut "
-                                             "its power, then give your word with --powered-off",
-                                             arguments.request.name()));
-  }
+// Waits for VMs that a fence has released, and says which are still down.
+std::string report_on_recovery(Context& context, const std::set<std::string>& vms, Duration wait, const char* whose) {
+  const std::vector<v1::Vm> down = await_recovery(context.client(), vms, wait);
+  if (!down.empty()) context.exit = Exit::kFailed;
+  return fmt::format("Still down: {} of {} {}.\n{}", down.size(), whose, counted(vms.size(), "VM"),
+                     down.empty() ? "" : table(down));
+}
+
+void fence_one(Context& context, FenceArguments arguments) {
   if (arguments.request.run() == 0) {
     throw Error(Exit::kBadInput, fmt::format("say which run is powered off: add --run, with the run that 'baton host "
                                              "show {}' gave while it was",
@@ -100,10 +104,7 @@ void fence(Context& context, FenceArguments arguments) {
   const v1::Host host = context.client().call(&Stub::FenceHost, arguments.request);
   std::string report = "It holds no VM.\n";
   if (arguments.wait && !vms.empty()) {
-    const std::vector<v1::Vm> down = await_recovery(context.client(), vms, *arguments.wait);
-    report = fmt::format("Still down: {} of its {}.\n{}", down.size(), counted(vms.size(), "VM"),
-                         down.empty() ? "" : table(down));
-    if (!down.empty()) context.exit = Exit::kFailed;
+    report = report_on_recovery(context, vms, *arguments.wait, "its");
   } else if (host.vms() > 0) {
     report = fmt::format(
         "Its {} will be down until started elsewhere, which takes room; 'baton vm list --down' says which still "
@@ -114,15 +115,52 @@ void fence(Context& context, FenceArguments arguments) {
       {fmt::format("Fenced run {} of {}. {}", arguments.request.run(), host.spec().name(), report), to_json(host)});
 }
 
+// The operator's word is about the runs of the moment at which it is given, so they are read at once or not at all.
+void fence_many(Context& context, const FenceArguments& arguments) {
+  if (arguments.request.run() != 0 || !context.flags.etags.empty())
+    throw Error(Exit::kBadInput, "--run and --etag are for a single host; the present run of each of these is fenced");
+  Client& client = context.client();
+  v1::ListHostsRequest listing;
+  *listing.mutable_selector() = arguments.selector;
+  listing.set_strict(true);
+  v1::FenceHostsRequest request;
+  *request.mutable_selector() = arguments.selector;
+  std::set<std::string> vms;
+  for (const v1::Host& host : client.without_waiting([&] { return client.list(listing, SIZE_MAX); })) {
+    (*request.mutable_etags())[host.spec().name()] = host.etag();
+    if (arguments.wait) vms.merge(vms_of(client, host.spec().name()));
+  }
+  request.set_idempotency_key(context.idempotency_key());
+  const v1::FenceHostsResponse response = client.call(&Stub::FenceHosts, request);
+  const std::string report = arguments.wait ? report_on_recovery(context, vms, *arguments.wait, "their")
+                                            : "'baton vm list --down' says which VMs have yet to start elsewhere.\n";
+  context.print({fmt::format("Fenced {}. {}", counted(response.hosts_size(), "host"), report), to_json(response)});
+}
+
+void fence(Context& context, FenceArguments arguments) {
+  const v1::HostSelector& selector = arguments.selector;
+  if (is_empty(selector)) throw Error(Exit::kBadInput, "HOST is required, or --rack or --label");
+  const bool is_one = selector.hosts_size() == 1 && selector.racks().empty() && selector.labels().empty();
+  if (!arguments.powered_off) {
+    throw Error(Exit::kBadInput, fmt::format("if {} is in fact still running, fencing it makes its VMs run twice. Cut "
+                                             "its power, then give your word with --powered-off",
+                                             is_one ? selector.hosts(0) : "one of these hosts"));
+  }
+  if (!is_one) return fence_many(context, arguments);
+  arguments.request.set_name(selector.hosts(0));
+  fence_one(context, arguments);
+}
+
 void add_fence(CLI::App& host, Context& context) {
-  CLI::App& command = add_command(host, "fence", "Declare a host powered off, so that its VMs may resume elsewhere",
-                                  {"baton host fence host-0 --powered-off --run 3"});
+  CLI::App& command =
+      add_command(host, "fence", "Declare hosts powered off, so that their VMs may resume elsewhere",
+                  {"baton host fence host-0 --powered-off --run 3", "baton host fence --rack rack-0 --powered-off"});
   auto& arguments = on_run<FenceArguments>(command, [&](const FenceArguments& given) { fence(context, given); });
-  add_text(command, "HOST", arguments.request.mutable_name(), "Its name")->required();
+  add_selector(command, arguments.selector);
   command.add_flag("--powered-off", arguments.powered_off, "Your word that it is. Baton cannot check");
   command.add_option_function<uint64_t>(
       "--run", [&](uint64_t run) { arguments.request.set_run(run); },
-      "Required: the run that 'baton host show' gave; refused if the host has started again since");
+      "Required for a single host: the run that 'baton host show' gave; refused if the host has started again since");
   add_duration(
       command, "--wait", [&](Duration wait) { arguments.wait = wait; },
       "Wait this long for its VMs to run elsewhere, and exit with 1 if some do not");

@@ -321,6 +321,7 @@ void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend) {
   vm.require_subcommand(1);
   add_create(vm, context, backend);
   add_vm_set_command(vm, context);
+  add_vm_restart_command(vm, context);
   for (const auto add :
        {add_list, add_show, add_delete, add_real_guest_commands, add_unrecorded_commands, add_guest_commands})
     add(vm, context);

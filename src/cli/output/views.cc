@@ -12,6 +12,7 @@
 
 #include "base/bit_rate.h"
 #include "base/units.h"
+#include "cli/output/fencing_views.h"
 #include "cli/output/policy_views.h"
 #include "cli/output/real_guest_views.h"
 #include "cli/output/table.h"
@@ -35,16 +36,12 @@ std::string link_rate(uint64_t bytes_per_s) {
   return bytes_per_s == 0 ? "" : format_bit_rate(Rate::of(Bytes{bytes_per_s}, 1s));
 }
 
-// These three are empty for what has not happened.
+// These two are empty for what has not happened.
 std::string span_us(uint64_t us) {
   return us == 0 ? "" : baton::to_string(from_us(us));
 }
 std::string span_between(uint64_t start_ms, uint64_t end_ms) {
   return start_ms == 0 || end_ms < start_ms ? "" : baton::to_string(from_ms(end_ms - start_ms));
-}
-std::string moment(uint64_t ms) {
-  const absl::Time time = absl::FromUnixMillis(static_cast<int64_t>(ms));
-  return ms == 0 ? "" : absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", time, absl::UTCTimeZone());
 }
 
 // Rounded down, so that 100% means done.
@@ -255,6 +252,11 @@ std::string version_of(const v1::HostSpec& spec) {
 
 }  // namespace
 
+std::string moment(uint64_t ms) {
+  const absl::Time time = absl::FromUnixMillis(static_cast<int64_t>(ms));
+  return ms == 0 ? "" : absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", time, absl::UTCTimeZone());
+}
+
 std::string word(v1::Host::State state) {
   return lowered(v1::Host::State_Name(state));
 }
@@ -375,6 +377,7 @@ std::string details(const v1::Host& host) {
       {"Run", to_string(host.run())},
       {"Last failure", host.last_failure()},
       {"Refused agent", host.refused_agent()},
+      {"Fencing", fencing_of(host.power())},
       {"Rack", spec.rack()},
       {"Site", spec.site()},
       {"Labels", joined(pairs(spec.labels()))},
@@ -389,7 +392,7 @@ std::string details(const v1::Host& host) {
       {"Memory", usage(host.used_memory_bytes(), limit_of(spec.memory_bytes()), size)},
       {"Devices", devices_in_full(host)},
   });
-  return text + cordons_of(host);
+  return text + cordons_of(host) + (host.has_power() ? "\n" + power_devices_of({&host, 1}) : "");
 }
 
 std::string details(const v1::Vm& vm) {
@@ -401,6 +404,7 @@ std::string details(const v1::Vm& vm) {
       {"Backend", hypervisor::backend_of(vm.spec())},
       {"Epoch", to_string(vm.epoch())},
       {"Started from", vm.started_from()},
+      {"Last failure", last_failure_of(vm)},
       {"Earlier journals", vm.earlier_journals() == 0 ? "" : to_string(vm.earlier_journals())},
       {"Etag", vm.etag()},
       {"Migration", vm.migration()},

@@ -17,6 +17,8 @@ std::string word(v1::Reason reason);
 std::string word(v1::Phase phase);
 std::string word(v1::Protocol protocol);
 
+// A time of the API, in UTC. Empty for 0.
+std::string moment(uint64_t ms);
 // "1 VM", "3 VMs".
 std::string counted(uint64_t count, std::string_view noun);
 

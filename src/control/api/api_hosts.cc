@@ -11,10 +11,18 @@
 namespace baton::control {
 namespace {
 
+constexpr size_t kMostFencesInACall = 1000;
+
+v1::Host view_of(const Parts& parts, const Host& host) {
+  v1::Host view = parts.views.of(host);
+  if (parts.power.table.has_devices(host)) *view.mutable_power() = parts.power.table.view_of(host);
+  return view;
+}
+
 absl::StatusOr<v1::Host> host_named(const Parts& parts, const std::string& name) {
   const Host* host = parts.context.fleet.host(name);
   if (!host) return not_found("host", name);
-  return parts.views.of(*host);
+  return view_of(parts, *host);
 }
 
 // Nothing else in a list would show why a machine cannot join under the name of a removed host.
@@ -38,6 +46,37 @@ absl::StatusOr<Names> hosts_to_list(const v1::ListHostsRequest& request, const P
     if (host && !is_listed(*host, parts.reports)) return not_found("host", name);
   }
   return select_hosts(request.selector(), fleet);
+}
+
+absl::StatusOr<Calls::Write> plan_fences(Parts& parts, const v1::FenceHostsRequest& request, Time arrived) {
+  const Context& context = parts.context;
+  if (request.selector().ByteSizeLong() == 0) return absl::InvalidArgumentError("name some hosts, racks or labels");
+  const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
+  if (!hosts.ok()) return hosts.status();
+  if (hosts->size() > kMostFencesInACall) {
+    return absl::InvalidArgumentError(fmt::format("one call may fence at most {} hosts, not {}; select fewer at a time",
+                                                  kMostFencesInACall, hosts->size()));
+  }
+  Calls::Write write;
+  absl::Status wait;
+  for (const std::string& name : *hosts) {
+    const Host& host = *context.fleet.host(name);
+    if (host.record.fenced() && host.accounted_for) continue;
+    v1::FenceHostRequest one;
+    one.set_name(name);
+    one.set_run(host.record.run());
+    one.set_etag(etag_of(host, context));
+    if (!request.etags().contains(name) || request.etags().at(name) != one.etag()) return has_changed("host", name);
+    const auto fence = plan_fence(one, arrived, context, {parts.sessions, parts.reports, parts.gossiper});
+    if (!fence.ok() && is_final(fence.status())) return fence.status();
+    wait.Update(fence.status());
+    if (!fence.ok()) continue;
+    write.names.push_back(name);
+    std::ranges::copy(fence->conditions, std::back_inserter(write.transaction.conditions));
+    std::ranges::copy(fence->puts, std::back_inserter(write.transaction.puts));
+  }
+  if (!wait.ok()) return wait;
+  return write;
 }
 
 // It is no word that the host is powered off. Should its agent call after all, that starts again and joins anew.
@@ -127,7 +166,7 @@ void Api::list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> 
       if (by_cordon && (host->retired() || !host->cordoned())) return false;
       if (!request.cordon().empty() && !has_cordon(*host, request.cordon())) return false;
       if (!request.states().empty() && std::ranges::count(request.states(), Views::state_of(*host)) == 0) return false;
-      bytes.count(*response.add_hosts() = parts_.views.of(*host));
+      bytes.count(*response.add_hosts() = view_of(parts_, *host));
       return true;
     };
     if (request.selector().ByteSizeLong() == 0) {
@@ -153,6 +192,17 @@ void Api::fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v
   };
   parts_.calls.change({caller, "FenceHost", request}, std::move(reply), std::move(plan),
                       [this](const auto& names) { return host_named(parts_, names[0]); });
+}
+
+void Api::fence_hosts(const Caller& caller, v1::FenceHostsRequest request, Reply<v1::FenceHostsResponse> reply) {
+  parts_.calls.change(
+      {caller, "FenceHosts", request}, std::move(reply),
+      [this, request, arrived = parts_.context.now()] { return plan_fences(parts_, request, arrived); },
+      [](const auto& names) {
+        v1::FenceHostsResponse response;
+        *response.mutable_hosts() = names;
+        return response;
+      });
 }
 
 void Api::remove_host(const Caller& caller, v1::ChangeRequest request, Reply<v1::Host> reply) {

@@ -229,6 +229,7 @@ void Api::watch_migrations(WatchId id, v1::MigrationFilter filter, Reply<v1::Mig
 
 void Api::unwatch(WatchId id) {
   parts_.watches.remove(id);
+  parts_.event_watches.remove(id);
 }
 
 }  // namespace baton::control

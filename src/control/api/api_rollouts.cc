@@ -105,6 +105,13 @@ absl::StatusOr<Names> hosts_to_maintain(Parts& parts, const v1::StartRolloutRequ
   return hosts;
 }
 
+// No rollout uses the room that is kept for restarts.
+v1::StartRolloutRequest with_reserve(v1::StartRolloutRequest request, const Parts& parts) {
+  const uint32_t for_restarts = parts.power.table.policy().reserve_percent();
+  request.mutable_limits()->set_reserve_percent(std::max(request.limits().reserve_percent(), for_restarts));
+  return request;
+}
+
 absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartRolloutRequest& request) {
   const Context& context = parts.context;
   cluster::RolloutRecord record;
@@ -316,15 +323,16 @@ void Api::start_rollout(const Caller& caller, v1::StartRolloutRequest request, R
   if (absl::Status status = validate_start(request); !status.ok()) return reply(status);
   if (request.dry_run()) {
     return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Rollout> {
-      const absl::StatusOr<Names> hosts = hosts_to_maintain(parts_, request);
+      const absl::StatusOr<Names> hosts = hosts_to_maintain(parts_, with_reserve(request, parts_));
       if (!hosts.ok()) return hosts.status();
-      v1::Rollout rollout = describe_rollout(request);
+      v1::Rollout rollout = describe_rollout(with_reserve(request, parts_));
       rollout.set_spare_percent(parts_.spare_room.percent_without({}));
       return rehearse_rollout(std::move(rollout), *hosts, parts_.context.fleet, parts_.placement);
     });
   }
   parts_.calls.change(
-      {caller, "StartRollout", request}, std::move(reply), [this, request] { return plan_start(parts_, request); },
+      {caller, "StartRollout", request}, std::move(reply),
+      [this, request] { return plan_start(parts_, with_reserve(request, parts_)); },
       [this](const auto& names) { return rollout_of_receipt(parts_, names[0]); });
 }
 

@@ -20,10 +20,17 @@ constexpr int kMostInOneCall = 1000;
 // Sooner than the command line gives up its second try.
 constexpr Duration kSayWhyAfter = 3500ms;
 
+v1::Vm view_of(const Parts& parts, const Vm& vm) {
+  v1::Vm view = parts.views.of(vm);
+  if (const auto* last = parts.events.last_of(vm, &v1::FleetEvent::failure))
+    *view.mutable_last_failure() = last->event();
+  return view;
+}
+
 absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name, const Meanwhile& meanwhile = {}) {
   const Vm* vm = parts.context.fleet.vm(name);
   if (!vm) return no_such_vm(name, parts.context);
-  v1::Vm view = parts.views.of(*vm);
+  v1::Vm view = view_of(parts, *vm);
   view.set_etag(etag_of(*vm, parts.context, meanwhile));
   const Reports::OfVm& report = parts.reports.of_vm(name);
   if (report.epoch >= vm->record.epoch()) view.set_started_from(report.started_from);
@@ -75,6 +82,11 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   const absl::StatusOr<const Host*> chosen = first_host(parts, request);
   if (!chosen.ok()) return chosen.status();
   const Host& host = **chosen;
+  const uint32_t reserve = parts.power.table.policy().reserve_percent();
+  if (reserve > 0 && parts.spare_room.percent_without({}, Resources::of(request.spec())) < reserve) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "{}% of the fleet is kept free for restarts; add a host, or lower `baton fencing set --reserve`", reserve));
+  }
 
   cluster::VmRecord record;
   record.set_name(request.name());
@@ -260,7 +272,7 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
       if (request.only_down() && !parts_.down_vms.all().contains(name)) return false;
       if (!request.states().empty() && std::ranges::count(request.states(), parts_.views.state_of(vm)) == 0)
         return false;
-      v1::Vm& view = *response.add_vms() = parts_.views.of(vm);
+      v1::Vm& view = *response.add_vms() = view_of(parts_, vm);
       if (*waited > 0s) view.set_etag(etag_of(vm, parts_.context, meanwhile));
       bytes.count(view);
       return true;

@@ -48,12 +48,17 @@ absl::StatusOr<store::Transaction> plan_fence(const v1::FenceHostRequest& reques
     return not_yet(fmt::format("host {} is not yet known to be silent; repeat the call", host->name));
   }
   cluster::HostRecord record = host->record;
+  record.clear_fenced_through();
+  if (!stays_removed(*host, context.fleet, signs.reports)) record.set_removed(false);
+  return fence_write(*host, std::move(record), context);
+}
+
+store::Transaction fence_write(const Host& host, cluster::HostRecord record, const Context& context) {
   record.set_fenced(true);
   record.set_fenced_in(context.store.position().timeline());
   record.set_generation(context.store.position().generation());
-  if (!stays_removed(*host, context.fleet, signs.reports)) record.set_removed(false);
-  store::Transaction transaction{.puts = {{keys::kRun + host->name, keys::kFenced}}};
-  swap_in(transaction, keys::kHost + host->name, host->revision, record);
+  store::Transaction transaction{.puts = {{keys::kRun + host.name, keys::kFenced}}};
+  swap_in(transaction, keys::kHost + host.name, host.revision, record);
   return transaction;
 }
 

@@ -19,5 +19,7 @@ struct SignsOfLife {
 // Refused if the run is heard after `off_since`. Until the host is unreachable it answers not_yet(), so plan again.
 absl::StatusOr<store::Transaction> plan_fence(const v1::FenceHostRequest& request, Time off_since,
                                               const Context& context, const SignsOfLife& signs);
+// The write alone, of `record` with its run fenced.
+store::Transaction fence_write(const Host& host, cluster::HostRecord record, const Context& context);
 
 }  // namespace baton::control

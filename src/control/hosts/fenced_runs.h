@@ -16,4 +16,9 @@ bool is_named_only_by_a_claim(const std::string& host, uint64_t run, const Conte
 // It leaves the host's present run as it is. A host that has no record gets one, as fenced and removed.
 store::Transaction fence_lost_run(const std::string& host, uint64_t run, const Context& context);
 
+// Baton has set out to cut the host's power, and that may yet take effect. No agent of it is let in meanwhile.
+inline bool is_cut_pending(const Host& host, const Context& context) {
+  return host.record.cut_pending_until() != 0 && context.clock.now_ms() < host.record.cut_pending_until();
+}
+
 }  // namespace baton::control

@@ -21,6 +21,7 @@ class Gossiper {
   // Has the others pass on the host's next heartbeat, even if that says nothing new.
   void ask_to_listen_for(const Host& host);
   void pass_on(const cluster::Gossip::Weight& weight);
+  void pass_on(const cluster::Gossip& part) { unsent_.MergeFrom(part); }
 
  private:
   void hurry();

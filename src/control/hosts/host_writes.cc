@@ -179,9 +179,12 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
 // has a migration, which would then be reported completed though the VM had only been recovered.
 bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const {
   const Vm* vm = change.kind() == cluster::Change::RECOVER ? context_.fleet.vm(record.name()) : nullptr;
-  const bool should_leave = vm && vm->owner->cordoned() && record.migration().empty() && can_start_elsewhere_(*vm);
-  constexpr const char* kWhy = "its process ended while the host was cordoned";
-  return (should_leave && migration::decline_restart(record, author.host, author.run, change, kWhy)) ||
+  const bool is_sent_away = record.restart_elsewhere() && record.restart_epoch() == record.epoch();
+  const bool should_leave =
+      vm && (is_sent_away || vm->owner->cordoned()) && record.migration().empty() && can_start_elsewhere_(*vm);
+  const char* why =
+      is_sent_away ? "an operator had it restarted elsewhere" : "its process ended while the host was cordoned";
+  return (should_leave && migration::decline_restart(record, author.host, author.run, change, why)) ||
          migration::apply_change(record, author.host, author.run, change);
 }
 

@@ -100,6 +100,7 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   }
   if (message.has_synced_revision()) return on_synced(*from, message.synced_revision());
   if (message.has_fence_question()) return answer_fence_question(*from, message.fence_question());
+  if (message.has_beats()) return listener_.on_beats(*from->host, message.beats());
   relay_write(*from, message);
 }
 
@@ -221,6 +222,10 @@ void Sessions::check_position(Session& session, bool may_register) {
 void Sessions::admit(Session& session, bool may_register) {
   const cluster::Hello& hello = session.hello;
   const Host* host = context_.fleet.host(hello.spec().name());
+  if (host && is_cut_pending(*host, context_)) {
+    refuse(session, *host, "a cut of its power may yet take effect. It is let in within two minutes");
+    return close(session);
+  }
   const auto& instances = (host ? host->record : cluster::HostRecord::default_instance()).instances();
   if (hello.run() == 0 && std::ranges::count(instances, hello.instance()) == 0) {
     if (!may_register || evidence_bytes(hello) > kLargestEvidence) return close(session);
@@ -453,7 +458,7 @@ std::vector<std::string> Sessions::hosts_to_vouch_for() const {
 void Sessions::on_host(const Host& host) {
   Session* session = session_of(host.name);
   if (!session) return;
-  if (host.record.removed()) return close(*session);
+  if (host.record.removed() || is_cut_pending(host, context_)) return close(*session);
   if (session->run.is(host.record.run()) && !host.record.fenced()) return announce_cordon(*session);
   context_.network.send(session->id, superseded(was_fenced(host, session->run.value)));
   close(*session);
@@ -537,6 +542,14 @@ void Sessions::send(Session& session, cluster::ControllerMessage message) {
 
 void Sessions::send_heartbeat(const std::string& host) {
   if (Session* session = session_of(host)) send_heartbeat(*session);
+}
+
+std::string Sessions::send_to_next(const std::string& last, cluster::ControllerMessage message) {
+  if (by_host_.empty()) return {};
+  const auto later = by_host_.upper_bound(last);
+  const auto& [name, session] = later == by_host_.end() ? *by_host_.begin() : *later;
+  send(*session, std::move(message));
+  return name;
 }
 
 void Sessions::on_pulse(Session& session) {

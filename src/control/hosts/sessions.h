@@ -40,6 +40,7 @@ class Sessions : public Fleet::Listener {
     // A host has synced its position.
     virtual void on_synced() = 0;
     virtual void on_agent_refused(const cluster::RefusedAgent& agent) = 0;
+    virtual void on_beats(const Host& witness, const cluster::Beats& beats) = 0;
     virtual bool can_start_elsewhere(const Vm& vm) const = 0;
     // Adds what the host should know about sharing the network.
     virtual void add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) = 0;
@@ -54,6 +55,8 @@ class Sessions : public Fleet::Listener {
   void on_woken();
   // Ahead of its time, since there is news for it. Does nothing if the host is not attached here.
   void send_heartbeat(const std::string& host);
+  // To the attached host whose name follows `last`, going round. Returns its name, or nothing if none is attached.
+  std::string send_to_next(const std::string& last, cluster::ControllerMessage message);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
   // It is attached, and would have shown any rollback of what it had synced.

@@ -105,7 +105,7 @@ void Planner::on_planner_changed() {
 }
 
 void Planner::on_host(const Host& host) {
-  // After a fence, the first to be reviewed gets what room there is.
+  // The first to be reviewed gets what room there is.
   std::vector<const Vm*> vms(host.vms.begin(), host.vms.end());
   std::ranges::stable_sort(vms, std::greater{}, [](const Vm* vm) { return vm->record.policy().priority(); });
   for (const Vm* vm : vms) {
@@ -139,7 +139,11 @@ void Planner::on_drain(const Drain& drain) {
 void Planner::review_soon(const std::string& name) {
   const Vm* vm = membership_.planning() ? context_.fleet.vm(name) : nullptr;
   if (!vm) return;
-  (is_pressing(*vm, context_.fleet) ? pressing_ : routine_).push(name);
+  if (vm->owner->record.fenced()) {
+    lost_.emplace(-vm->record.policy().priority(), name);
+  } else {
+    (is_pressing(*vm, context_.fleet) ? pressing_ : routine_).push(name);
+  }
   alarm_.ring_soon();
 }
 
@@ -150,9 +154,11 @@ void Planner::review_after(const std::string& vm, Duration delay) {
 void Planner::work() {
   for (size_t done = 0; writing_.size() < kMostWritesInFlight; ++done) {
     Queue& queue = pressing_.order.empty() ? routine_ : pressing_;
-    if (queue.order.empty()) return;
+    if (queue.order.empty() && lost_.empty()) return;
     if (done == kReviewsInOneTurn) return alarm_.ring_soon();
-    const std::string name = queue.pop();
+    // Thousands may be looking for room in vain, so they get only every other review.
+    const bool takes_lost = !lost_.empty() && (queue.order.empty() || done % 2 == 0);
+    const std::string name = takes_lost ? lost_.extract(lost_.begin()).value().second : queue.pop();
     const Vm* vm = context_.fleet.vm(name);
     if (vm && membership_.planning() && !is_writing(name)) review(*vm);
   }
@@ -256,6 +262,9 @@ void Planner::review(const Vm& vm, bool redirect) {
   const bool may_start = queued && may_leave_queue(vm, migration->stored());
   advance(course, context_, reports_, placement_, may_start);
   if (course.clearing) room_maker_.begin(vm, course);
+  // Those that wait for room after a fence look again together, so that room which is freed goes by priority too.
+  if (course.revisit > 0s && vm.owner->record.fenced())
+    *course.revisit -= context_.now().time_since_epoch() % *course.revisit;
   if (course.revisit) review_after(vm.name, *course.revisit);
   if (!course.erase_vm && same(course.vm, vm.record) && (!migration || same(*course.migration, migration->record))) {
     return;

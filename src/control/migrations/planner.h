@@ -79,6 +79,8 @@ class Planner : public Fleet::Listener {
   Placement& placement_;
   RoomMaker room_maker_;
   std::function<void(const Host&)> on_written_;
+  // The VMs of fenced hosts, by their priorities, negated. The first to be reviewed gets what room there is.
+  std::set<std::pair<int32_t, std::string>> lost_;
   Queue pressing_;
   Queue routine_;
   StartWindow window_;

@@ -45,6 +45,11 @@ class Api {
   void get_host(v1::GetRequest request, Reply<v1::Host> reply);
   void list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> reply);
   void fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v1::Host> reply);
+  void fence_hosts(const Caller& caller, v1::FenceHostsRequest request, Reply<v1::FenceHostsResponse> reply);
+  void set_power_devices(const Caller& caller, v1::SetPowerDevicesRequest request,
+                         Reply<v1::SetPowerDevicesResponse> reply);
+  void get_fencing(v1::GetRequest request, Reply<v1::Fencing> reply);
+  void set_fencing(const Caller& caller, v1::SetFencingRequest request, Reply<v1::Fencing> reply);
   void remove_host(const Caller& caller, v1::ChangeRequest request, Reply<v1::Host> reply);
 
   void cordon_hosts(const Caller& caller, v1::CordonHostsRequest request, Reply<v1::Cordon> reply);
@@ -66,6 +71,7 @@ class Api {
   void delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply);
   void stop_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply);
   void start_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply);
+  void restart_vm(const Caller& caller, v1::RestartVmRequest request, Reply<v1::Vm> reply);
   void adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);
   void end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);
   void recover_vms(const Caller& caller, v1::RecoverVmsRequest request, Reply<v1::ListVmsResponse> reply);
@@ -108,6 +114,9 @@ class Api {
   void list_revocations(v1::Page page, Reply<v1::ListRevocationsResponse> reply);
 
   void list_audit(v1::Page page, Reply<v1::ListAuditResponse> reply);
+  void list_events(v1::ListEventsRequest request, Reply<v1::ListEventsResponse> reply);
+  // As watch_migrations.
+  void watch_events(WatchId id, v1::WatchEventsRequest request, Reply<v1::FleetEvent> each);
 
  private:
   Parts& parts_;

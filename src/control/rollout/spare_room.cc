@@ -29,7 +29,7 @@ void SpareRoom::on_host_load(const Host& host) {
   add(total_.free, share.free, 1);
 }
 
-double SpareRoom::percent_without(const Names& hosts) {
+double SpareRoom::percent_without(const Names& hosts, const Resources& also_taken) {
   if (!std::exchange(counting_, true)) {
     for (const auto& [name, host] : fleet_.hosts()) on_host_load(host);
   }
@@ -42,6 +42,7 @@ double SpareRoom::percent_without(const Names& hosts) {
       if (vm->owner == &host && !vm->record.has_attempt()) add(free, amounts_of(vm->resources), -1);
     }
   }
+  add(free, amounts_of(also_taken), -1);
   double percent = 100;
   for (size_t i = 0; i < free.size(); ++i) {
     if (total_.capacity[i] >= 1) percent = std::min(percent, 100 * free[i] / total_.capacity[i]);

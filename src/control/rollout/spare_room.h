@@ -14,7 +14,7 @@ class SpareRoom : public Fleet::Listener {
 
   // Of the scarcest of the three, once these hosts are cordoned and their VMs have moved. The first call counts the
   // whole fleet, and the totals follow each change from then on.
-  double percent_without(const Names& hosts);
+  double percent_without(const Names& hosts, const Resources& also_taken = {});
 
  private:
   using Amounts = std::array<double, 3>;

@@ -1,4 +1,4 @@
-// Admission to the API, and its one stream.
+// Admission to the API, and its streams.
 #include "control/server/api_service.h"
 
 #include "control/requests/calls.h"
@@ -7,15 +7,17 @@
 namespace baton::control {
 namespace {
 
-using WatchReactor = grpc::ServerBidiReactor<grpc::ByteBuffer, v1::Migration>;
-
 // Like a UnaryCall, it reads its request only once its caller has been let in.
-class WatchStream final : public Outbox<WatchReactor, v1::Migration> {
+template <typename Request, typename Item>
+class WatchStream final : public Outbox<grpc::ServerBidiReactor<grpc::ByteBuffer, Item>, Item> {
  public:
-  WatchStream(CoreThread& core, Api& api, WatchId id, const Admitted& caller, Principal principal,
+  using Method = void (Api::*)(WatchId, Request, Reply<Item>);
+
+  WatchStream(CoreThread& core, Api& api, Method method, WatchId id, const Admitted& caller, Principal principal,
               grpc::CallbackServerContext& context, Connections::OpenCall open)
-      : Outbox(core, caller.account),
+      : WatchStream::Outbox(core, caller.account),
         api_(api),
+        method_(method),
         id_(id),
         principal_(std::move(principal)),
         context_(context),
@@ -23,11 +25,11 @@ class WatchStream final : public Outbox<WatchReactor, v1::Migration> {
         open_(std::move(open)) {}
 
   absl::Status read_request() {
-    if (core_.overloaded()) return overloaded("calls waiting");
-    auto hold = account_->hold(Resource::kStreams);
+    if (this->core_.overloaded()) return overloaded("calls waiting");
+    auto hold = this->account_->hold(Resource::kStreams);
     if (!hold.ok()) return hold.status();
     hold_ = *std::move(hold);
-    StartRead(&request_);
+    this->StartRead(&request_);
     return absl::OkStatus();
   }
 
@@ -36,16 +38,16 @@ class WatchStream final : public Outbox<WatchReactor, v1::Migration> {
     Connections::on_message(connection_.get(), Bytes{request_.Length()});
     const absl::Status status = ok ? begin(request_) : absl::InternalError("the call has no request");
     request_.Clear();
-    if (!status.ok()) end(to_grpc(status, context_));
+    if (!status.ok()) this->end(to_grpc(status, context_));
   }
 
   absl::Status begin(const grpc::ByteBuffer& bytes) {
-    v1::MigrationFilter filter;
-    if (absl::Status status = parse_bounded(bytes, kLargestRead, filter); !status.ok()) return status;
+    Request request;
+    if (absl::Status status = parse_bounded(bytes, kLargestRead, request); !status.ok()) return status;
     begun_ = true;
-    in_turn([this, filter, self = shared_from_this()] {
-      api_.watch_migrations(id_, filter, [self](absl::StatusOr<v1::Migration> migration) {
-        migration.ok() ? self->send(*std::move(migration)) : self->end(to_grpc(migration.status()));
+    in_turn([this, request, self = this->shared_from_this()] {
+      std::invoke(method_, api_, id_, request, [self](absl::StatusOr<Item> item) {
+        item.ok() ? self->send(*std::move(item)) : self->end(to_grpc(item.status()));
       });
     });
     return absl::OkStatus();
@@ -56,10 +58,11 @@ class WatchStream final : public Outbox<WatchReactor, v1::Migration> {
   }
 
   void in_turn(std::function<void()> step) {
-    core_.run([&api = api_, principal = principal_, step = std::move(step)] { api.run_for(principal, step); });
+    this->core_.run([&api = api_, principal = principal_, step = std::move(step)] { api.run_for(principal, step); });
   }
 
   Api& api_;
+  const Method method_;
   const WatchId id_;
   const Principal principal_;
   grpc::CallbackServerContext& context_;
@@ -75,8 +78,8 @@ class WatchStream final : public Outbox<WatchReactor, v1::Migration> {
 ApiService::ApiService(CoreThread& core, Api& api, Doorkeeper& doorkeeper)
     : core_(core), api_(api), doorkeeper_(doorkeeper) {
   add_unary_calls();
-  serve_as_stream("WatchMigrations", new grpc::internal::CallbackBidiHandler<grpc::ByteBuffer, v1::Migration>(
-                                         [this](grpc::CallbackServerContext* context) { return watch(*context); }));
+  add_watch("WatchMigrations", &Api::watch_migrations);
+  add_watch("WatchEvents", &Api::watch_events);
 }
 
 void ApiService::serve_as_stream(const std::string& call, grpc::internal::MethodHandler* handler) {
@@ -92,17 +95,21 @@ std::set<std::string> ApiService::certificates_in_use(const Admitted& caller) {
   return {callers[0], callers[1], ours[0], ours[1]};
 }
 
-WatchReactor* ApiService::watch(grpc::CallbackServerContext& context) {
-  Connections::OpenCall open;
-  const absl::StatusOr<Admitted> caller =
-      doorkeeper_.admit(context, {security::Role::kViewer, security::Role::kOperator}, open);
-  const Admitted known = caller.value_or(Admitted{});
-  const auto stream = std::make_shared<WatchStream>(core_, api_, WatchId{++watches_}, known,
-                                                    doorkeeper_.principal_of(known), context, std::move(open));
-  auto* reactor = stream->release();
-  const absl::Status status = caller.ok() ? stream->read_request() : caller.status();
-  if (!status.ok()) stream->end(to_grpc(status, context));
-  return reactor;
+template <typename Request, typename Item>
+void ApiService::add_watch(const std::string& name, void (Api::*method)(WatchId, Request, Reply<Item>)) {
+  const auto handle = [this, method](grpc::CallbackServerContext* context) {
+    Connections::OpenCall open;
+    const absl::StatusOr<Admitted> caller =
+        doorkeeper_.admit(*context, {security::Role::kViewer, security::Role::kOperator}, open);
+    const Admitted known = caller.value_or(Admitted{});
+    const auto stream = std::make_shared<WatchStream<Request, Item>>(
+        core_, api_, method, WatchId{++watches_}, known, doorkeeper_.principal_of(known), *context, std::move(open));
+    auto* reactor = stream->release();
+    const absl::Status status = caller.ok() ? stream->read_request() : caller.status();
+    if (!status.ok()) stream->end(to_grpc(status, *context));
+    return reactor;
+  };
+  serve_as_stream(name, new grpc::internal::CallbackBidiHandler<grpc::ByteBuffer, Item>(handle));
 }
 
 }  // namespace baton::control

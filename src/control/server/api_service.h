@@ -16,7 +16,8 @@ class ApiService final : public v1::Baton::Service {
 
  private:
   void serve_as_stream(const std::string& call, grpc::internal::MethodHandler* handler);
-  grpc::ServerBidiReactor<grpc::ByteBuffer, v1::Migration>* watch(grpc::CallbackServerContext& context);
+  template <typename Request, typename Item>
+  void add_watch(const std::string& name, void (Api::*method)(WatchId, Request, Reply<Item>));
   // The revocations that would cover the caller's certificate or this controller's.
   std::set<std::string> certificates_in_use(const Admitted& caller);
 
@@ -66,6 +67,10 @@ class ApiService final : public v1::Baton::Service {
     BATON_SERVE(GetHost, get_host, GetRequest, Host)
     BATON_SERVE(ListHosts, list_hosts, ListHostsRequest, ListHostsResponse)
     BATON_SERVE(FenceHost, fence_host, FenceHostRequest, Host)
+    BATON_SERVE(FenceHosts, fence_hosts, FenceHostsRequest, FenceHostsResponse)
+    BATON_SERVE(SetPowerDevices, set_power_devices, SetPowerDevicesRequest, SetPowerDevicesResponse)
+    BATON_SERVE(GetFencing, get_fencing, GetRequest, Fencing)
+    BATON_SERVE(SetFencing, set_fencing, SetFencingRequest, Fencing)
     BATON_SERVE(RemoveHost, remove_host, ChangeRequest, Host)
     BATON_SERVE(CordonHosts, cordon_hosts, CordonHostsRequest, Cordon)
     BATON_SERVE(UncordonHosts, uncordon_hosts, UncordonHostsRequest, UncordonHostsResponse)
@@ -82,6 +87,7 @@ class ApiService final : public v1::Baton::Service {
     BATON_SERVE(DeleteVm, delete_vm, ChangeRequest, Vm)
     BATON_SERVE(StopVm, stop_vm, PowerRequest, Vm)
     BATON_SERVE(StartVm, start_vm, PowerRequest, Vm)
+    BATON_SERVE(RestartVm, restart_vm, RestartVmRequest, Vm)
     BATON_SERVE(AdoptVm, adopt_vm, UnrecordedVmRequest, Vm)
     BATON_SERVE(EndUnrecordedVm, end_unrecorded_vm, UnrecordedVmRequest, Vm)
     BATON_SERVE(RecoverVms, recover_vms, RecoverVmsRequest, ListVmsResponse)
@@ -111,6 +117,7 @@ class ApiService final : public v1::Baton::Service {
     BATON_SERVE(LiftRevocation, lift_revocation, ChangeRequest, Revocation)
     BATON_SERVE(ListRevocations, list_revocations, Page, ListRevocationsResponse)
     BATON_SERVE(ListAudit, list_audit, Page, ListAuditResponse)
+    BATON_SERVE(ListEvents, list_events, ListEventsRequest, ListEventsResponse)
 #undef BATON_SERVE
   }
 

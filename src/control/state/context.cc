@@ -61,6 +61,7 @@ void Context::follow_store() {
 }
 
 void Context::commit(store::Transaction transaction, std::function<void(const store::Outcome&)> done) {
+  add_events(transaction);
   auto on_outcome = [this, sent = now(), puts = !transaction.puts.empty(), writes = mirrored_writes(transaction),
                      done = std::move(done)](const store::Outcome& outcome) mutable {
     observer.on_transaction(outcome.kind, now() - sent);

@@ -74,6 +74,8 @@ class Context {
   ClusterClock clock;
   // See booking.h.
   uint64_t creations_in_doubt = 0;
+  // Adds to each transaction the events that it brings about: see events/recorder.h.
+  std::function<void(store::Transaction&)> add_events = [](store::Transaction&) {};
 
  private:
   std::mt19937_64 random_;

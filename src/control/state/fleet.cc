@@ -231,6 +231,7 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (value && key == keys::kProgress) return apply_progress(*value, revision);
   if (value && prefix == keys::kBooking) return apply_booking(host_entry(name), {key, *value, revision});
   if (value && key == keys::kPlanner && revision > planner_.revision) planner_ = {key, *value, revision};
+  for (Listener* listener : listeners_) listener->on_other_record(key, value, revision);
 }
 
 uint64_t Fleet::next_order(uint64_t counter) const {

@@ -197,6 +197,8 @@ class Fleet : public store::Store::Follower {
     virtual void on_clock(const cluster::ClockReading& /*reading*/) {}
     virtual void on_revocations() {}
     virtual void on_quorum() {}
+    // For the records that others keep the tables of. A null `value` erases. It may be told of one twice, or late.
+    virtual void on_other_record(const std::string& /*key*/, const std::string* /*value*/, Revision /*revision*/) {}
     virtual void on_caught_up() {}
   };
   // By the order of a moment, so oldest first.

@@ -34,6 +34,11 @@ inline const std::string kUplink = kMirrored + "uplink/";
 inline const std::string kUnrecorded = kMirrored + "unrecorded/";  // UnrecordedCopies, by host
 inline const std::string kCluster = kMirrored + "cluster";         // ClusterRecord
 inline const std::string kQuorum = kMirrored + "quorum";           // QuorumRecord
+// See proto/baton/fencing.proto.
+inline const std::string kPower = kMirrored + "power/";                // PowerRecord, by host
+inline const std::string kFencing = kMirrored + "fencing";             // FencingRecord
+inline const std::string kEvent = kMirrored + "event/";                // EventRecord
+inline const std::string kEventHorizon = kMirrored + "event-horizon";  // EventHorizon
 // By host: the controller that last booked a slot there, unless a cordon has come since. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.

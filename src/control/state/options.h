@@ -32,6 +32,8 @@ struct Options {
   size_t most_hosts = 50'000;
   // In a fleet of at least this many, hosts keep standby streams. In a smaller one a takeover is quick without.
   size_t standbys_from_hosts = 500;
+  // How many hosts' power devices it uses at once. Each call is a process.
+  size_t power_calls = 64;
   // How long finished migrations and drains are kept.
   Duration keep_finished = 1h;
   // How long idempotency keys and the audit trail are kept.

@@ -73,6 +73,30 @@ class RevocationFile {
   virtual void save(std::string list, std::function<void(const std::string& error)> done) = 0;
 };
 
+// Reads and cuts hosts' power.
+class PowerDevices {
+ public:
+  enum class Action { kRead, kCut };
+  enum class State { kUnknown, kOn, kOff, kOtherMachine };
+  struct Call {
+    v1::PowerDevice device;
+    Action action = Action::kRead;
+    // Unless this is empty, nothing is done before the device has named that machine.
+    std::string firmware_uuid;
+    // Nothing is sent to the device after this, even if the controller has stopped or died.
+    Time deadline;
+  };
+  struct Result {
+    State state = State::kUnknown;
+    // With kUnknown and kOtherMachine. It holds no secret.
+    std::string error;
+  };
+
+  virtual ~PowerDevices() = default;
+  // Calls `done` once, at about the deadline at the latest.
+  virtual void call(Call call, std::function<void(Result)> done) = 0;
+};
+
 struct Ports {
   Clock& clock;
   store::Store& store;
@@ -80,6 +104,8 @@ struct Ports {
   Observer& observer;
   // Null without TLS.
   RevocationFile* revocation_file = nullptr;
+  // Without it, only operators fence.
+  PowerDevices* power = nullptr;
 };
 
 }  // namespace baton::control

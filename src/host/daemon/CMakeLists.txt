@@ -9,4 +9,5 @@ baton_library(baton_host_daemon
   USES baton_qemu_probe baton_agent baton_host_io baton_tcp_peers baton_vm_link baton_http baton_settings xxhash)
 
 baton_program(baton-host SOURCES grpc_threads.cc linux_machine.cc main.cc
-  USES baton_folder_storage baton_host_daemon baton_kernel_features baton_process_hypervisor baton_service)
+  USES baton_beat_keeper baton_folder_storage baton_host_daemon baton_kernel_features baton_process_hypervisor
+       baton_service)

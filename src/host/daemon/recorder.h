@@ -19,6 +19,7 @@ class Recorder final : public Observer {
     std::function<void(const cluster::StorePosition&)> on_position;
     std::function<void(const std::function<void()>&)> sync_position;
     std::function<void()> on_outdated;
+    std::function<void(RunNumber, const cluster::ControllerHeartbeat&)> on_heartbeat;
   };
 
   Recorder(HostName host, History history, TestPoints test_points, Observer& metrics, Handlers handlers);
@@ -33,6 +34,9 @@ class Recorder final : public Observer {
   void on_position(const cluster::StorePosition& position) override { handlers_.on_position(position); }
   void sync_position(const std::function<void()>& done) override { handlers_.sync_position(done); }
   void on_outdated() override { handlers_.on_outdated(); }
+  void on_heartbeat(RunNumber run, const cluster::ControllerHeartbeat& heartbeat) override {
+    handlers_.on_heartbeat(run, heartbeat);
+  }
 
  private:
   const HostName host_;

@@ -207,6 +207,8 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
 }
 
 void Custody::follow_power(Actions& actions) {
+  if (record().restart_epoch() != 0 && record().restart_epoch() == record().epoch())
+    kill("an operator restarted the VM", actions);
   if (record().power() == cluster::VmRecord::OFF) kill("an operator cut the VM's power", actions);
   if (record().power() != cluster::VmRecord::SHUT_DOWN) return;
   if (std::exchange(shutting_down_epoch_, record().epoch()) != record().epoch()) actions.to_vm({}).mutable_shut_down();

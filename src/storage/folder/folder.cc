@@ -148,6 +148,15 @@ bool Folder::create(const fs::path& name, std::string_view bytes) const {
   return false;
 }
 
+// In place, since a network filesystem checks a file afresh when it is opened, but may cache a name that was replaced.
+void Folder::overwrite(const fs::path& name, std::string_view bytes) const {
+  const WithoutUmask without_umask;
+  const Descriptor parent = open_parent(name, /*make=*/true);
+  const int flags = O_WRONLY | O_CREAT | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+  const Descriptor file{::openat(parent.get(), name.filename().c_str(), flags, mode_ & 0666)};
+  if (!file || ::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) fail("write", name);
+}
+
 Descriptor Folder::open_parent(const fs::path& name, bool make) const {
   Descriptor folder{::fcntl(root_.get(), F_DUPFD_CLOEXEC, 0)};
   if (!folder) fail("open", name);

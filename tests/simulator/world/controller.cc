@@ -36,7 +36,15 @@ ControllerRun::ControllerRun(const ControllerSurroundings& around, Node& node, u
              .instance = instance,
              .standbys_from_hosts = around.standby_streams ? 0 : SIZE_MAX,
              .check_backend_settings = sim::validate_behaviours},
-            {*this, *store_, *this, *this}) {}
+            {*this, *store_, *this, *this, nullptr, this}) {}
+
+void ControllerRun::call(Call call, std::function<void(Result)> done) {
+  const auto unless_dead = [this](std::function<void()> task) { return lifetime_.guard(std::move(task)); };
+  const std::function<void(Result)> answer = lifetime_.guard(std::move(done));
+  around_.power_calls(call, unless_dead, [&executor = node_.executor, answer](const Result& result) {
+    executor.at(executor.now(), [answer, result] { answer(result); });
+  });
+}
 
 void ControllerRun::abandon() {
   for (const auto& [id, session] : sessions_) session.pipe->lose_tail();

@@ -1,6 +1,7 @@
 // A simulated controller: the production one, on a machine that can fail.
 #pragma once
 
+#include "base/lifetime.h"
 #include "control/controller.h"
 #include "host/ports.h"
 #include "tests/simulator/world/log.h"
@@ -25,12 +26,18 @@ struct Stream {
   }
 };
 
+// Takes a controller's call of a power device. `unless_dead` wraps a task that is to be dropped if the controller dies.
+using PowerCalls = std::function<void(const control::PowerDevices::Call& call,
+                                      std::function<std::function<void()>(std::function<void()>)> unless_dead,
+                                      std::function<void(control::PowerDevices::Result)> done)>;
+
 struct ControllerSurroundings {
   model::EventQueue& queue;
   Network& network;
   Directory<ControllerRun>& directory;
   MemoryStore& store;
   Log& log;
+  const PowerCalls& power_calls;
   bool standby_streams = false;
 };
 
@@ -38,7 +45,10 @@ struct ControllerSurroundings {
 Duration draw_clock_error(Random& random);
 
 // One controller process, and its ports.
-class ControllerRun final : private control::Clock, private control::Network, private control::Observer {
+class ControllerRun final : private control::Clock,
+                            private control::Network,
+                            private control::Observer,
+                            private control::PowerDevices {
  public:
   ControllerRun(const ControllerSurroundings& around, Node& node, uint64_t instance, const Duration& wall_error,
                 std::function<void()> start_again);
@@ -67,6 +77,7 @@ class ControllerRun final : private control::Clock, private control::Network, pr
   void hang_up(control::SessionId session) override;
   void gossip(const std::string& address, const cluster::Gossip& gossip) override;
   void on_note(std::string_view event, std::string_view subject, std::string_view detail) override;
+  void call(Call call, std::function<void(Result)> done) override;
 
   void on_store_replaced() override { start_again_(); }
 
@@ -79,6 +90,7 @@ class ControllerRun final : private control::Clock, private control::Network, pr
   std::map<control::SessionId, Session> sessions_;
   std::unique_ptr<MemoryStore::Client> store_;
   control::Controller core_;
+  Lifetime lifetime_;
 };
 
 class Controller {

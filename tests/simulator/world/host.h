@@ -77,6 +77,12 @@ class Host final : private model::Observer, private host::Observer {
   int short_of_memory = 0;
   // While this is, no process starts.
   int broken = 0;
+  // As its agent last left them for baton-beat.
+  struct BeatOrders {
+    RunNumber run;
+    uint32_t interval_ms = 0;
+    Time beat_from;
+  } beat_orders;
 
  private:
   struct Run;
@@ -104,6 +110,9 @@ class Host final : private model::Observer, private host::Observer {
   void on_superseded() override;
   void on_joined(const ClusterId& cluster) override { options_.cluster = cluster; }
   void on_position(const cluster::StorePosition& position) override { options_.position = position; }
+  void on_heartbeat(RunNumber run, const cluster::ControllerHeartbeat& heartbeat) override {
+    beat_orders = {run, heartbeat.beat_ms(), around_.queue.now() + from_ms(heartbeat.heartbeat_ms()) * 3 / 2};
+  }
 
   Surroundings around_;
   host::Options options_;

@@ -47,7 +47,8 @@ World::World(const Fleet& fleet, uint64_t seed, Tracing tracing)
   files[storage::kClusterIdFile] = MemoryStore::kCluster.value;
   store.weather.latency = fleet.store_latency;
   for (uint32_t i = 0; i < fleet.controllers; ++i) {
-    const ControllerSurroundings around{queue, network, controller_directory, store, log, fleet.standby_streams};
+    const ControllerSurroundings around{queue, network,     controller_directory, store,
+                                        log,   power_calls, fleet.standby_streams};
     controllers.emplace_back(around, fmt::format("ctl-{}", i), random.bits()).start();
   }
   for (size_t i = 0; i < fleet.hosts.size(); ++i) {

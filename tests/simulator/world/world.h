@@ -80,6 +80,8 @@ class World {
   // A rollback has yet to be noticed, and these voters could show it.
   std::set<HostName> rollback_witnesses;
   Directory<ControllerRun> controller_directory;
+  // Needed once a host has a power device.
+  PowerCalls power_calls;
 
  private:
   std::vector<Uplink> uplinks_;

@@ -4,7 +4,7 @@ Each rule is a generator of violations, in words. `timeline` first joins the eve
 and faults.
 """
 
-from . import clients, expectations, figures, gate, hollow, limits, outcomes, ownership, real_guests, rollouts
+from . import clients, expectations, fencing, figures, gate, hollow, limits, outcomes, ownership, real_guests, rollouts
 from .timeline import Timeline
 
 _RULES = (
@@ -36,6 +36,7 @@ _RULES = (
     ("expect", expectations.cordoned_hosts_receive_nothing),
     ("connections", real_guests.connections_survive),
     ("limits", limits.hosts_keep_to_their_limits),
+    ("fencing", fencing.only_faulty_hosts_are_cut),
     ("rollout", rollouts.ready_hosts_are_empty),
     ("rollout", rollouts.windows_are_kept),
     ("rollout", rollouts.every_host_is_maintained_once),

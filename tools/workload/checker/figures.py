@@ -4,7 +4,7 @@ import collections
 import itertools
 import math
 
-from . import complaints, control_plane, floor, forecasts, real_guests, rollouts, tenants
+from . import complaints, control_plane, fencing, floor, forecasts, real_guests, rollouts, tenants
 
 
 def percentile(values, rank):
@@ -31,6 +31,8 @@ def compute(timeline):
         "bottleneck": forecasts.usual_bottleneck(timeline),
         "tenants_kept": _rounded(tenants.goodput_kept(timeline.events["tenants"], drains)),
         "attempts_lost": _attempts_lost(timeline),
+        "restart_s": _spread(fencing.restarts_s(timeline)),
+        "powered_off": fencing.powered_off(timeline),
         **rollouts.figures(timeline),
         "blackout_ms": _spread(real_guests.blackouts_ms(timeline)),
         "pause_ms": _spread(pause.ms for pause in pauses),

@@ -57,7 +57,10 @@ class Timeline:
         crashes after it has given up, and the guest then restarts."""
         hosts = {event["host"], self._lost_with.get(id(event))}
         crashes = (fault for fault in self.faults if fault.kind in schema.CRASHES and not hosts.isdisjoint(fault.hosts))
-        return min((fault.began for fault in crashes if fault.began >= event["t"]), default=math.inf)
+        times = [fault.began for fault in crashes] + [
+            cut["t"] for cut in self.events["power_cut"] if cut["host"] in hosts
+        ]
+        return min((t for t in times if t >= event["t"]), default=math.inf)
 
     def excused_delay_s(self, start, end):
         """How much the faults, wherever they struck, may have added to a wait from `start` to `end`."""
@@ -87,6 +90,8 @@ class Timeline:
         over = drain.over["t"] + self.clock_error_s
         host = self.host_of(vm, over)
         fenced = any(each.kind == "destroy" and host in each.hosts and each.healed <= over for each in self.faults)
+        # The runner sees a fence of the service's only a moment later.
+        fenced |= bool(self.workload.fence_after_s) and any(each["host"] == host for each in self.events["fenced"])
         if host in drain.hosts and (fenced or (vm.hollow and self._was_moving(vm, over))):
             return next((arrival.t for arrival in self.arrivals[vm.name] if arrival.t > over), over)
         return over

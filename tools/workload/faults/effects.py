@@ -13,6 +13,7 @@ from ..history import History
 from ..messages import pb
 from ..observers.tracker import Tracker
 from . import replacements
+from .fences import await_fences
 
 _FENCES_AT_ONCE = 16
 
@@ -156,10 +157,24 @@ class OldDisk(EmptyDisk):
 
 
 class Destroy(EmptyDisk):
+    def _strike(self) -> None:
+        super()._strike()
+        self._unfenced = [node.name for node in self._shot.nodes if node.role == "host"]
+        if self._unfenced and self._around.fleet.plan.workload.fence_after_s:
+            self.lasts_s = 0
+
+    async def settle(self) -> None:
+        await super().settle()
+        if self._around.fleet.plan.workload.fence_after_s:
+            for name in self._unfenced:
+                self._around.fleet.panel.set_off(name)
+            await await_fences(self._around.api, self._around.history, set(self._unfenced))
+            self._unfenced = []
+
     async def undo(self):
         """Its nodes stay held, and so start again only if they are replaced."""
         calling = asyncio.Semaphore(_FENCES_AT_ONCE)
-        await asyncio.gather(*(self._fence(node.name, calling) for node in self._shot.nodes if node.role == "host"))
+        await asyncio.gather(*(self._fence(name, calling) for name in self._unfenced))
         for node in self._shot.nodes:
             if node.role != "host":
                 node.written_off = True

@@ -1,0 +1,87 @@
+// Reads the devices, and stores the verdict if it has changed.
+#include "control/power/device_checker.h"
+
+#include "control/state/keys.h"
+
+namespace baton::control {
+namespace {
+
+constexpr Duration kCheckEvery = 24h;
+constexpr Duration kShortestRetry = 5s;
+constexpr Duration kLongestRetry = 10min;
+// A host that has just lost its power counts as up for a while. That must not cost it the device that shows it.
+constexpr Duration kTimeToMissAHost = 2min;
+
+}  // namespace
+
+DeviceChecker::DeviceChecker(Context& context, const Membership& membership, const PowerTable& table,
+                             DeviceCalls& calls)
+    : context_(context),
+      table_(table),
+      calls_(calls),
+      schedule_(context, membership, [this](const Host& host) { check(host); }) {}
+
+void DeviceChecker::on_devices(const Host& host) {
+  if (!calls_.available() || !table_.has_devices(host) || !host.up()) return;
+  const auto& methods = table_.of(host).record.methods();
+  const auto is_new = [&](const v1::PowerMethod& method) {
+    return method.problem().empty() && (!method.checked() || !table_.doubt_about(method, host).empty());
+  };
+  const auto has_failed = [](const v1::PowerMethod& method) { return !method.problem().empty(); };
+  if (std::ranges::any_of(methods, is_new)) return schedule_.visit_within(host, 0s);
+  schedule_.visit_within(host,
+                         std::ranges::any_of(methods, has_failed) ? kShortestRetry : context_.jittered(kCheckEvery));
+}
+
+void DeviceChecker::check(const Host& host) {
+  if (!host.up() || !table_.has_devices(host) || !under_way_.insert(&host).second) return;
+  const Revisions began = revisions_of(host);
+  const auto methods = [this, &host, began] {
+    std::vector<v1::PowerMethod> free_of_doubt;
+    if (began != revisions_of(host)) return free_of_doubt;
+    std::ranges::copy_if(table_.of(host).record.methods(), std::back_inserter(free_of_doubt),
+                         [&](const v1::PowerMethod& method) { return table_.doubt_about(method, host).empty(); });
+    return free_of_doubt;
+  };
+  calls_.read(host, DeviceCalls::kCheck, methods, [this, &host, began](const std::vector<MethodResult>& results) {
+    under_way_.erase(&host);
+    began == revisions_of(host) ? on_results(host, began, results) : schedule_.visit_within(host, 0s);
+  });
+}
+
+void DeviceChecker::on_results(const Host& host, Revisions began, const std::vector<MethodResult>& results) {
+  Failure& failure = failures_[&host];
+  if (failure.revisions != began) failure = {began, context_.now()};
+  const Duration failing_for = context_.now() - failure.since;
+
+  cluster::PowerRecord record = table_.of(host).record;
+  bool failed = false;
+  bool changed = false;
+  for (v1::PowerMethod& method : *record.mutable_methods()) {
+    const auto result = std::ranges::find(results, describe(method), [](auto& each) { return describe(each.method); });
+    const bool was_read = result != results.end();
+    const bool passed = was_read && result->all_on();
+    const bool reads_off = was_read && result->off > 0;
+    failed |= !passed;
+    if (method.checked() && reads_off && failing_for < kTimeToMissAHost) continue;
+    const std::string problem = !was_read   ? table_.doubt_about(method, host)
+                                : reads_off ? describe(method) + ": it reads off, though the host is up"
+                                            : result->error;
+    // One that only fails to answer is still the right one.
+    const bool checked = passed || (method.checked() && was_read && !reads_off && !result->names_other_machine);
+    changed |= checked != method.checked() || problem != method.problem();
+    method.set_checked(checked);
+    method.set_problem(problem);
+  }
+  if (!failed) failures_.erase(&host);
+  schedule_.visit_within(host, failed ? std::clamp(failing_for / 2, kShortestRetry, kLongestRetry) : kCheckEvery);
+  if (!changed) return;
+
+  store::Transaction transaction{.conditions = {{.key = keys::kHost + host.name, .revision = began.host}}};
+  swap_in(transaction, keys::kPower + host.name, began.devices, record);
+  context_.commit(std::move(transaction), [this, &host](const store::Outcome& outcome) {
+    if (!committed(outcome)) schedule_.visit_within(host, 1s);
+  });
+}
+
+}  // namespace baton::control

@@ -1,0 +1,309 @@
+// Follows each silent host, and takes its next step.
+#include "control/power/fencer.h"
+
+#include <fmt/core.h>
+
+#include "control/fencing/fence.h"
+#include "control/state/keys.h"
+
+namespace baton::control {
+namespace {
+
+constexpr Duration kReviewEvery = 1s;
+constexpr Duration kReadEvery = 10s;
+// Thousands of hosts may be cut off, and none of them is to be touched.
+constexpr Duration kReadInPartitionEvery = 5min;
+// A fence or a cut follows what was seen this soon, or not at all.
+constexpr Duration kFreshFor = 3s;
+constexpr Duration kRestAfterAllFailed = 30s;
+constexpr Duration kRestAfterHoldWrite = 5s;
+constexpr size_t kMostHoldWrites = 100;
+// Hosts that lose their power together are missed up to this far apart.
+constexpr Duration kLongestGathering = 10s;
+constexpr size_t kFencesInOneTurn = 200;
+
+std::string identity_of(const Host& host, const PowerTable& table) {
+  std::string identity = fmt::format("{} {}", host.record.run(), host.record.reachability_changed_at());
+  for (const v1::PowerMethod& method : table.of(host).record.methods())
+    identity += fmt::format(";{} {}", describe(method), method.checked());
+  return identity;
+}
+
+// The lowest and the highest of its VMs'.
+std::pair<int32_t, int32_t> priorities_on(const Host& host) {
+  std::pair range{INT32_MAX, INT32_MIN};
+  for (const Vm* vm : host.vms) {
+    const int32_t priority = vm->record.policy().priority();
+    if (vm->owner == &host) range = {std::min(range.first, priority), std::max(range.second, priority)};
+  }
+  return range;
+}
+
+// It is probably being rebooted or flashed.
+bool is_expected_to_be_silent(const Host& host, const Fleet& fleet) {
+  return host.vms.empty() && is_out_for_maintenance(host, fleet);
+}
+
+}  // namespace
+
+const v1::PowerMethod* Fencer::Suspect::off_by() const {
+  if (std::ranges::any_of(reading, &MethodResult::machine_is_on)) return nullptr;
+  const auto off = std::ranges::find_if(reading, &MethodResult::all_off);
+  return off == reading.end() ? nullptr : &off->method;
+}
+
+Fencer::Fencer(Context& context, Helpers helpers)
+    : context_(context),
+      helpers_(helpers),
+      schedule_(context, helpers.membership, [this](const Host& host) { review(host); }),
+      fence_alarm_(context.timers, [this] { fence_together(); }) {
+  context.fleet.add_listener(*this);
+}
+
+// After a restore, the records of a host that has not reported may be of another run or another machine.
+void Fencer::on_host(const Host& host) {
+  if (!helpers_.calls.available()) return;
+  const bool silent = host.in_service() && !host.up() && host.accounted_for;
+  const std::string identity = silent ? identity_of(host, helpers_.table) : "";
+  if (const auto old = suspects_.find(&host); old != suspects_.end() && old->second->identity != identity) {
+    if (const auto& rank = old->second->rank) ranks_.erase(*rank);
+    suspects_.erase(old);
+    helpers_.brakes.set_unexplained(host, false);
+    helpers_.second_opinion.forget(host);
+  }
+  if (!silent) return;
+  std::shared_ptr<Suspect>& suspect = suspects_[&host];
+  if (!suspect) suspect = std::make_shared<Suspect>(Suspect{host, identity});
+  count(*suspect);
+  if (helpers_.table.has_devices(host)) schedule_.visit_within(host, 0s);
+}
+
+void Fencer::on_host_load(const Host& host) {
+  if (const auto suspect = suspects_.find(&host); suspect != suspects_.end()) count(*suspect->second);
+}
+
+void Fencer::count(Suspect& suspect) {
+  const bool off = suspect.off_by() != nullptr;
+  helpers_.brakes.set_unexplained(suspect.host, !off && !is_expected_to_be_silent(suspect.host, context_.fleet));
+}
+
+// A controller waits for at least this long before it calls a host unreachable.
+Duration Fencer::wait_left(const Host& host) const {
+  const Duration unrecorded = std::min<Duration>(Pulse::for_fleet(context_.fleet.hosts().size()).silence, 4s);
+  return helpers_.table.wait() - unrecorded - context_.clock.since(host.record.reachability_changed_at());
+}
+
+void Fencer::review(const Host& host) {
+  const auto found = suspects_.find(&host);
+  if (found == suspects_.end() || !helpers_.table.has_devices(host)) return;
+  Suspect& suspect = *found->second;
+  const Duration left = wait_left(host);
+  schedule_.visit_within(host, left > 0s ? std::min(left, kReviewEvery) : kReviewEvery);
+  count(suspect);
+  if (is_expected_to_be_silent(host, context_.fleet)) return record_hold(suspect, {});
+  const std::optional<PowerHold> hold = advance(suspect);
+  if (hold && left <= 0s) record_hold(suspect, holds_up_a_vm(host) ? *hold : PowerHold{});
+}
+
+std::optional<PowerHold> Fencer::advance(Suspect& suspect) {
+  const Host& host = suspect.host;
+  const PowerTable& table = helpers_.table;
+  const Time now = context_.now();
+  const SecondOpinion::Opinion opinion = helpers_.second_opinion.on(host);
+  if (helpers_.reports.refused_agent(host.name)) suspect.called_at = now;
+  const bool seems_alive = std::max(opinion.alive_at, suspect.called_at) >
+                           now - std::max(table.wait(), SecondOpinion::time_to_tell(table.beat_interval()));
+  const bool is_due = wait_left(host) <= 0s && !seems_alive;
+  std::optional<PowerHold> partition = suspect.off_by() ? std::nullopt : partition_around(suspect);
+
+  if (const v1::PowerMethod* method = suspect.off_by()) {
+    // Only the operator's word says that it is this host's, so a beat gets the time to show that it is not.
+    const bool may_be_contradicted = std::ranges::any_of(method->devices(), &v1::PowerDevice::trusted) &&
+                                     opinion.watched_for <= SecondOpinion::time_to_tell(table.beat_interval());
+    if (is_due && !may_be_contradicted && !suspect.busy)
+      suspect.read_at > now - kFreshFor ? fence_soon(suspect) : read(suspect);
+  } else if (!suspect.busy && suspect.read_at < now - (partition ? kReadInPartitionEvery : kReadEvery)) {
+    read(suspect);
+  }
+
+  if (partition) return partition;
+  if (seems_alive) {
+    return PowerHold{v1::HostPower::SEEN_ALIVE,
+                     opinion.alive_at != Time::min()
+                         ? "its guests are seen to run; mend its agent, or that agent's network"
+                         : "an agent is asking for its name; `baton host show` says why it is refused"};
+  }
+  return is_due && !suspect.off_by() ? cut_unless_braked(suspect, opinion) : std::nullopt;
+}
+
+// The last hosts to come back from a partition get the whole wait.
+std::optional<PowerHold> Fencer::partition_around(Suspect& suspect) const {
+  std::optional<PowerHold> hold = helpers_.brakes.partition_around(suspect.host);
+  if (std::exchange(suspect.was_in_partition, hold.has_value()) && !hold)
+    suspect.partition_ends = helpers_.brakes.last_return() + helpers_.table.wait();
+  if (hold || context_.now() >= suspect.partition_ends) return hold;
+  return PowerHold{v1::HostPower::PARTITION, "a partition is just ending, so the wait has begun again"};
+}
+
+std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const SecondOpinion::Opinion& opinion) {
+  if (!holds_up_a_vm(suspect.host)) return PowerHold{};
+  if (suspect.busy) return std::nullopt;
+  if (suspect.reading.empty()) {
+    return PowerHold{v1::HostPower::NO_USABLE_DEVICE,
+                     "none of its power devices has passed its check; cut its power yourself, and fence it"};
+  }
+  // A device that does not answer is sent no cut, which it might carry out at any later time.
+  std::vector<const v1::PowerMethod*> answering;
+  for (const MethodResult& result : suspect.reading) {
+    if (result.error.empty() && result.on > 0) answering.push_back(&result.method);
+  }
+  if (answering.empty()) {
+    return PowerHold{v1::HostPower::POWER_UNKNOWN, "its power cannot be read; if you know that it is off, fence it. " +
+                                                       suspect.reading.front().error};
+  }
+  if (auto hold = helpers_.brakes.on_cutting(suspect.host)) return hold;
+  if (!opinion.has_stopped) {
+    if (opinion.watched_for < 2 * SecondOpinion::time_to_tell(helpers_.table.beat_interval())) return std::nullopt;
+    return PowerHold{v1::HostPower::NO_SECOND_OPINION,
+                     "no other host can read its beat on the shared storage, so its guests may be running"};
+  }
+  if (context_.now() < suspect.next_cut) {
+    return PowerHold{v1::HostPower::POWER_UNKNOWN,
+                     "it still reads on after a cut; cut its power yourself, and fence it"};
+  }
+  if (const auto other = being_cut_.lock(); other && (other->busy || other->off_by())) return std::nullopt;
+  const v1::PowerMethod& method = *answering[suspect.cuts_tried % answering.size()];
+  if (++suspect.cuts_tried % answering.size() == 0) suspect.next_cut = context_.now() + kRestAfterAllFailed;
+  record_intent(suspect, method);
+  return std::nullopt;
+}
+
+void Fencer::read(Suspect& suspect) {
+  suspect.busy = true;
+  const auto methods = [this, &host = suspect.host, ref = ref(suspect)] {
+    return ref.expired() ? std::vector<v1::PowerMethod>{} : helpers_.table.usable_methods(host);
+  };
+  helpers_.calls.read(suspect.host, DeviceCalls::kFencing, methods, [this, ref = ref(suspect)](auto results) {
+    const std::shared_ptr<Suspect> suspect = ref.lock();
+    if (!suspect) return;
+    suspect->busy = false;
+    suspect->reading = std::move(results);
+    suspect->read_at = context_.now();
+    if (const auto rank = std::exchange(suspect->rank, std::nullopt)) ranks_.erase(*rank);
+    if (suspect->off_by()) suspect->rank = ranks_.insert(priorities_on(suspect->host).second);
+    count(*suspect);
+    schedule_.visit_within(suspect->host, 0s);
+  });
+}
+
+void Fencer::record_intent(Suspect& suspect, const v1::PowerMethod& method) {
+  const Host& host = suspect.host;
+  const PowerTable& table = helpers_.table;
+  suspect.busy = true;
+  suspect.confirmed_cut.reset();
+  being_cut_ = ref(suspect);
+
+  cluster::HostRecord record = host.record;
+  record.set_cut_run(record.run());
+  record.set_cut_pending_until(context_.clock.now_ms() + to_ms(kLongestCut + kLongestDeviceDelay));
+  cluster::FencingRecord fencing = table.fencing();
+  const std::vector<uint64_t> recent = table.recent_cuts();
+  fencing.mutable_cuts()->Assign(recent.begin(), recent.end());
+  if (!has_been_cut(host)) fencing.add_cuts(context_.clock.now_ms());
+
+  store::Transaction transaction{
+      .conditions = {helpers_.membership.term(),
+                     context_.store.in_this_timeline(),
+                     {.key = keys::kPower + host.name, .revision = table.of(host).revision}}};
+  swap_in(transaction, keys::kHost + host.name, host.revision, record);
+  swap_in(transaction, keys::kFencing, table.fencing_revision(), fencing);
+  const std::pair pending{host.record.cut_pending_until(), record.cut_pending_until()};
+  auto on_outcome = [this, ref = ref(suspect), method, pending, decided = context_.now()](const auto& outcome) {
+    const std::shared_ptr<Suspect> suspect = ref.lock();
+    if (!suspect) return;
+    const bool still_wanted = context_.now() < decided + kFreshFor &&
+                              !helpers_.reports.refused_agent(suspect->host.name) &&
+                              helpers_.second_opinion.on(suspect->host).alive_at < decided;
+    if (committed(outcome) && still_wanted) return cut(*suspect, method, decided + kLongestCut, pending);
+    suspect->busy = false;
+    suspect->next_cut = Time::min();
+    --suspect->cuts_tried;
+  };
+  context_.commit(std::move(transaction), std::move(on_outcome));
+}
+
+void Fencer::cut(Suspect& suspect, const v1::PowerMethod& method, Time deadline,
+                 std::pair<uint64_t, uint64_t> pending) {
+  context_.observer.on_note("power_cut", suspect.host.name, describe(method));
+  helpers_.calls.cut(suspect.host, method, deadline, [this, ref = ref(suspect), pending](const auto& results) {
+    const std::shared_ptr<Suspect> suspect = ref.lock();
+    if (!suspect) return;
+    if (results.front().all_off()) {
+      suspect->confirmed_cut = pending;
+    } else {
+      context_.observer.on_note("power_cut_failed", suspect->host.name, results.front().error);
+    }
+    read(*suspect);
+  });
+}
+
+void Fencer::fence_soon(Suspect& suspect) {
+  suspect.busy = true;
+  if (const auto rank = std::exchange(suspect.rank, std::nullopt)) ranks_.erase(*rank);
+  if (to_fence_.empty()) {
+    gathering_since_ = context_.now();
+    lowest_to_fence_ = INT32_MAX;
+  }
+  lowest_to_fence_ = std::min(lowest_to_fence_, priorities_on(suspect.host).first);
+  to_fence_.push_back(ref(suspect));
+  fence_alarm_.ring_soon();
+}
+
+// The VMs of the first host to be fenced would take the room that more urgent ones on the next host need.
+void Fencer::fence_together() {
+  const bool is_outranked = !ranks_.empty() && *ranks_.rbegin() > lowest_to_fence_;
+  if (is_outranked && context_.now() < gathering_since_ + kLongestGathering)
+    return fence_alarm_.ring_by(gathering_since_ + kLongestGathering);
+  for (size_t done = 0; done < kFencesInOneTurn && !to_fence_.empty(); ++done, to_fence_.pop_front()) {
+    if (const std::shared_ptr<Suspect> suspect = to_fence_.front().lock()) fence(*suspect);
+  }
+  if (!to_fence_.empty()) fence_alarm_.ring_soon();
+}
+
+void Fencer::fence(Suspect& suspect) {
+  const Host& host = suspect.host;
+  cluster::HostRecord record = host.record;
+  record.set_fenced_through(describe(*suspect.off_by()));
+  // That cut has arrived. An earlier one still may.
+  if (suspect.confirmed_cut && suspect.confirmed_cut->second == record.cut_pending_until())
+    record.set_cut_pending_until(suspect.confirmed_cut->first);
+  store::Transaction transaction = fence_write(host, std::move(record), context_);
+  transaction.conditions.push_back(helpers_.membership.term());
+  transaction.conditions.push_back({.key = keys::kPower + host.name, .revision = helpers_.table.of(host).revision});
+  context_.commit(std::move(transaction), [this, &host, ref = ref(suspect)](const store::Outcome& outcome) {
+    if (committed(outcome)) context_.observer.on_note("host_fenced", host.name, host.record.fenced_through());
+    if (const std::shared_ptr<Suspect> suspect = ref.lock()) suspect->busy = false;
+  });
+}
+
+void Fencer::record_hold(Suspect& suspect, const PowerHold& hold) {
+  const Host& host = suspect.host;
+  const PowerTable::Row& row = helpers_.table.of(host);
+  const uint64_t absence = host.record.reachability_changed_at();
+  const bool is_stored = hold.why == (row.record.absence() == absence ? row.record.why() : "");
+  if (is_stored || context_.now() < suspect.next_hold_write || hold_writes_ == kMostHoldWrites) return;
+  suspect.next_hold_write = context_.now() + kRestAfterHoldWrite;
+  cluster::PowerRecord record = row.record;
+  record.set_hold(hold.kind);
+  record.set_why(hold.why);
+  record.set_absence(absence);
+  store::Transaction transaction{.conditions = {helpers_.membership.term()}};
+  swap_in(transaction, keys::kPower + host.name, row.revision, record);
+  ++hold_writes_;
+  context_.commit(std::move(transaction), [this, &host, why = hold.why](const store::Outcome& outcome) {
+    --hold_writes_;
+    if (committed(outcome) && !why.empty()) context_.observer.on_note("fence_held", host.name, why);
+  });
+}
+
+}  // namespace baton::control

@@ -1,0 +1,62 @@
+// Whether a silent host's guests still run, by its beat on the shared storage (host/beat/beat_file.h).
+//
+// Controllers have no mount. So the planner asks every controller, and each asks one of its hosts, a different one each
+// time. Any change that any of those witnesses sees is a sign of life.
+#pragma once
+
+#include <deque>
+
+#include "control/hosts/gossiper.h"
+
+namespace baton::control {
+
+class SecondOpinion {
+ public:
+  struct Opinion {
+    // When its beat was last seen to change.
+    Time alive_at = Time::min();
+    // Its present run has a beat, which has been read without a break until now, and has missed five turns.
+    bool has_stopped = false;
+    // From the first question to the latest, whether or not any was answered.
+    Duration watched_for{};
+  };
+
+  SecondOpinion(Context& context, Sessions& sessions, Gossiper& gossiper);
+
+  static Duration time_to_tell(Duration beat_interval) { return std::max<Duration>(5 * beat_interval, 5s); }
+
+  // Also has the beat read again. Call it about once a second, until forget().
+  Opinion on(const Host& host);
+  void forget(const Host& host) { watches_.erase(host.name); }
+
+  void on_answer(const Host& witness, const cluster::Beats& answer);
+  void on_gossip(const cluster::Gossip& gossip);
+
+ private:
+  struct Watch {
+    bool queued = false;
+    std::optional<Time> first_asked;
+    Time last_asked;
+    std::optional<cluster::Beat> beat;
+    // The beat was the same at some moment before the first of these, and at some moment after the second.
+    Time same_since;
+    Time same_until;
+    Time alive_at = Time::min();
+  };
+
+  void send_questions();
+  void ask_a_host(const cluster::Beats& question);
+  void take(const cluster::Beats& answer);
+
+  Context& context_;
+  Sessions& sessions_;
+  Gossiper& gossiper_;
+  std::map<std::string, Watch> watches_;
+  std::deque<std::string> queue_;
+  std::string last_witness_;
+  // Only these are listened to.
+  Names witnesses_;
+  Alarm alarm_;
+};
+
+}  // namespace baton::control

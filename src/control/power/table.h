@@ -1,0 +1,69 @@
+// The mirror of the hosts' power devices and of the fencing policy, and the rule on which devices may be used.
+#pragma once
+
+#include <unordered_map>
+
+#include "baton/fencing.pb.h"
+#include "control/state/context.h"
+
+namespace baton::control {
+
+class PowerTable : private Fleet::Listener {
+ public:
+  struct Row {
+    cluster::PowerRecord record;
+    Revision revision = 0;
+  };
+
+  // `on_change` hears of each host whose row has changed, and of each new record of a host that has one.
+  PowerTable(Context& context, std::function<void(const Host&)> on_change);
+
+  // An empty one, of revision 0, if the host never had a device.
+  const Row& of(const Host& host) const;
+  bool has_devices(const Host& host) const { return !of(host).record.methods().empty(); }
+  // Whether the machine that now has the host's name is the one to which its devices were given.
+  bool is_same_machine(const Host& host) const;
+  // Why the method cannot be shown to belong to the host, whatever its devices say. Usually empty.
+  std::string doubt_about(const v1::PowerMethod& method, const Host& host) const;
+  std::vector<v1::PowerMethod> usable_methods(const Host& host) const;
+
+  const cluster::FencingRecord& fencing() const { return fencing_; }
+  Revision fencing_revision() const { return fencing_revision_; }
+  // With every field set.
+  const v1::FencingPolicy& policy() const { return policy_; }
+  Duration wait() const { return from_ms(policy_.wait_ms()); }
+  Duration beat_interval() const;
+  // The cluster times of those that count toward the limit now.
+  std::vector<uint64_t> recent_cuts() const;
+
+  v1::HostPower view_of(const Host& host) const;
+  v1::Fencing summary() const;
+
+ private:
+  void on_other_record(const std::string& key, const std::string* value, Revision revision) override;
+  void on_host(const Host& host) override;
+  void index(const std::string& name, const Row& row, bool present);
+
+  Context& context_;
+  std::function<void(const Host&)> on_change_;
+  std::unordered_map<std::string, Row> rows_;
+  cluster::FencingRecord fencing_;
+  Revision fencing_revision_ = 0;
+  v1::FencingPolicy policy_;
+
+  // None of these has a host that was removed.
+  Names with_devices_;
+  Names unchecked_;
+  Names failing_;
+  Index held_by_reason_;
+  Index hosts_by_address_;
+  // Hashes of the firmware UUIDs of all hosts, with or without devices. Some vendors give every board the same.
+  std::unordered_map<const Host*, size_t> uuid_of_;
+  std::unordered_map<size_t, uint32_t> hosts_with_uuid_;
+};
+
+// Such as "fence_ipmilan ip=192.0.2.7".
+std::string describe(const v1::PowerDevice& device);
+std::string describe(const v1::PowerMethod& method);
+
+}  // namespace baton::control

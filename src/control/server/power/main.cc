@@ -1,0 +1,130 @@
+// baton-power: makes one call of a fence agent for a controller. answer.h has its arguments.
+//
+// It is a process of its own for two reasons. It kills its whole process group at the deadline, or when the controller
+// dies, even if that controller is stopped. And only it reads the password, which so never enters the controller.
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <span>
+
+#include "base/system_error.h"
+#include "base/version.h"
+#include "control/power/agent_options.h"
+#include "control/server/power/answer.h"
+#include "control/server/power/identity.h"
+
+namespace baton::control {
+namespace {
+
+constexpr int kAnswerFd = 3;
+
+enum Argument { kAction = 1, kDeadline, kAgent, kCredentials, kUuid, kFirstOption };
+
+[[noreturn]] void end_with(std::string_view answer) {
+  std::ignore = ::write(kAnswerFd, answer.data(), answer.size());
+  ::kill(0, SIGKILL);
+  std::_Exit(1);
+}
+
+[[noreturn]] void answer(PowerAnswer letter, const std::string& explanation = "") {
+  end_with(static_cast<char>(letter) + explanation);
+}
+
+void end_by(int64_t deadline_ms) {
+  for (const int signal : {SIGALRM, SIGHUP, SIGINT, SIGTERM})
+    std::signal(signal, [](int) { end_with("?it did not answer in time"); });
+  std::signal(SIGPIPE, SIG_IGN);
+  ::prctl(PR_SET_PDEATHSIG, SIGALRM);
+  timer_t timer{};
+  const itimerspec at{.it_value = {.tv_sec = deadline_ms / 1000, .tv_nsec = deadline_ms % 1000 * 1'000'000 + 1}};
+  if (::timer_create(CLOCK_MONOTONIC, nullptr, &timer) != 0 || ::timer_settime(timer, TIMER_ABSTIME, &at, nullptr) != 0)
+    throw_system_error("cannot set a timer");
+}
+
+std::pair<std::string, std::string> key_and_value(absl::string_view line) {
+  std::pair<std::string, std::string> option = absl::StrSplit(line, absl::MaxSplits('=', 1));
+  absl::StripAsciiWhitespace(&option.first);
+  absl::StripAsciiWhitespace(&option.second);
+  return option;
+}
+
+void add_credentials(const std::string& path, AgentOptions& options) {
+  std::ifstream file(path);
+  if (!file) throw_system_error("the controller cannot read " + path);
+  int number = 1;
+  for (std::string line; std::getline(file, line); ++number) {
+    auto [key, value] = key_and_value(absl::StripPrefix(line, "\xEF\xBB\xBF"));
+    if ((key.empty() && value.empty()) || key.starts_with('#')) continue;
+    // The agents take such quotes off too.
+    if (value.size() > 1 && value.starts_with('"') && value.ends_with('"')) value = value.substr(1, value.size() - 2);
+    const bool is_known = key == "username" || std::ranges::count(kSecretOptions, key) > 0;
+    const bool is_password = key == "password" || key == "snmp_priv_passwd" || key == "community";
+    if (!is_known || (is_password ? std::ranges::any_of(value, absl::ascii_iscntrl) : !is_plain_value(value))) {
+      throw std::runtime_error("line " + std::to_string(number) + " of " + path +
+                               " is not a credential, such as username=NAME or password=TEXT");
+    }
+    options[key] = value;
+  }
+}
+
+AgentOptions options_from(std::span<char*> arguments, const std::string& agent) {
+  // Baton reads the power back itself, so the agent need not wait first.
+  AgentOptions options{{"power_wait", "0"}};
+  for (const char* argument : arguments.subspan(kFirstOption)) {
+    const auto [key, value] = key_and_value(argument);
+    if (!is_device_option(key) || !is_plain_value(value))
+      throw std::runtime_error("it has an option that is not allowed");
+    options[key] = value;
+  }
+  if (*arguments[kCredentials] != '\0') add_credentials(arguments[kCredentials], options);
+  // The SNMP agents put secrets between single quotes in a command line, and escape nothing.
+  const auto has_quote = [](const auto& option) { return absl::StrContains(option.second, "'"); };
+  if (agent != kIpmiAgent && agent != kRedfishAgent && std::ranges::any_of(options, has_quote))
+    throw std::runtime_error("its credentials have a single quote, which this agent may not pass on safely");
+  return options;
+}
+
+[[noreturn]] void run(std::span<char*> arguments) {
+  end_by(std::stoll(arguments[kDeadline]));
+  const std::string agent = std::filesystem::path(arguments[kAgent]).filename();
+  const AgentOptions options = options_from(arguments, agent);
+  if (*arguments[kUuid] != '\0' && !belongs_to(arguments[kUuid], agent, options))
+    answer(PowerAnswer::kOtherMachine, "it belongs to another machine, going by the firmware's UUID");
+
+  // Without an action an agent reboots the host, and with any argument it ignores its input.
+  const bool cuts = std::string_view(arguments[kAction]) == "off";
+  std::string input = cuts ? "action=off\n" : "action=status\n";
+  for (const auto& [key, value] : options) {
+    const char* const quote = is_plain_value(value) ? "" : "\"";
+    input.append(key).append("=").append(quote).append(value).append(quote).append("\n");
+  }
+  const ToolResult result = run_tool({arguments[kAgent]}, input);
+  if (result.status == 0) answer(cuts ? PowerAnswer::kOff : PowerAnswer::kOn);
+  // A shell or Python that cannot run the agent exits with 2 as well.
+  if (!cuts && result.status == 2 && absl::StrContains(result.output, "Status: OFF")) answer(PowerAnswer::kOff);
+  answer(PowerAnswer::kUnknown, result.complaint(options));
+}
+
+}  // namespace
+}  // namespace baton::control
+
+int main(int argc, char** argv) {
+  using namespace baton::control;
+  baton::answer_version_flag("baton-power", argc, argv);
+  if (argc < kFirstOption || ::getpgrp() != ::getpid()) {
+    std::fputs("baton-power is a part of a controller, which baton-controller starts. See `baton fencing --help`.\n",
+               stderr);
+    return 2;
+  }
+  try {
+    run({argv, static_cast<size_t>(argc)});
+  } catch (const std::exception& error) {
+    answer(PowerAnswer::kUnknown, error.what());
+  }
+}

@@ -1,0 +1,32 @@
+// A host's beat: a small file on the shared storage, which changes for as long as the host has guests that run and no
+// controller. It is the second opinion that keeps a sound host's power from being cut (docs/fencing.md).
+//
+// baton-beat writes it, since that outlives the agent. It also writes it once for each run, to show that it would.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <optional>
+#include <sstream>
+#include <string>
+
+namespace baton::host {
+
+inline constexpr const char* kBeatsFolder = "beats";
+
+struct BeatFile {
+  uint64_t run = 0;
+  uint32_t interval_ms = 0;
+  uint64_t stamp = 0;
+
+  static std::string path_of(const std::string& host) { return fmt::format("{}/{}.beat", kBeatsFolder, host); }
+  static std::optional<BeatFile> parse(const std::string& text) {
+    BeatFile beat;
+    return std::istringstream(text) >> beat.run >> beat.interval_ms >> beat.stamp ? std::optional{beat} : std::nullopt;
+  }
+  // Always of the same size.
+  std::string text() const { return fmt::format("{:020} {:010} {:020}\n", run, interval_ms, stamp); }
+};
+
+}  // namespace baton::host
