@@ -41,7 +41,7 @@ def test_a_vm_restarts_in_place_unless_its_host_is_cordoned_and_another_has_room
 
 
 def test_a_stream_goes_on_from_its_cursor_at_another_controller(start_cluster):
-    cluster = start_cluster("--controllers", "2")
+    cluster = start_cluster("--controller-count", "2")
     drains = {"kinds": ["DRAIN"]}
     with cluster.background("--json", "events", "--kind", "drain", "--watch") as watcher:
         cluster.run("drain", "host-0")

@@ -82,7 +82,8 @@ def test_a_device_passes_only_if_it_is_the_hosts_and_no_password_is_ever_shown(s
     chatty = cluster.dir / "power/fence_chatty"
     chatty.write_text("#!/bin/sh\necho 'it failed'; grep password >&2; exit 2\n")
     chatty.chmod(0o755)
-    said += site.give("host-2", "fence_chatty ip=127.0.0.1 credentials=bmc trusted", status=1)
+    (cluster.dir / "power/credentials/pdu").write_text("password=pa55 word\n")
+    said += site.give("host-2", "fence_chatty ip=127.0.0.1 credentials=pdu trusted", status=1)
     assert "it failed" in said
     (cluster.dir / "power/credentials/odd").write_text(f"password={PASSWORD}\naction=reboot\n")
     said += site.give("host-0", own.replace("credentials=bmc", "credentials=odd"), status=1)
@@ -95,7 +96,7 @@ def test_a_device_passes_only_if_it_is_the_hosts_and_no_password_is_ever_shown(s
     cluster.run("cluster", "backup", tmp_path / "backup")
     said += cluster.run("--json", "host", "list").stdout + cluster.run("events").stdout + cluster.run("audit").stdout
     files = [tmp_path / "backup", *cluster.dir.glob("*/log")]
-    assert "pa55" not in said and not [file for file in files if b"pa55 " in file.read_bytes()]
+    assert "pa55" not in said and not [file for file in files if b"pa55" in file.read_bytes()]
     assert not site.cuts
 
 

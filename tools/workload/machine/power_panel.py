@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 AGENTS = Path("/usr/sbin")
-PASSWORD = "pa55 'word' #1"
+PASSWORD = "pa55'word'#1"
 _SWITCH = Path(__file__).with_name("power_switch")
 _CONFIGURATION = """name "bmc"
 set_working_mc 0x20
