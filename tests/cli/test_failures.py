@@ -4,6 +4,7 @@ import re
 import socket
 import subprocess
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 from support.cluster import PATIENCE_S, PROGRAMS, SMALL, environment, eventually
 
@@ -13,6 +14,18 @@ def test_creating_a_vm_fails_if_its_host_is_lost_before_it_runs(cluster):
         told = cluster.run("vm", "create", "web", "--on", "host-0", *SMALL, status=None)
     # On a slow machine, the host may already have been missed, and the VM refused.
     assert (told.returncode == 1 and "its state is unknown" in told.stderr) or told.returncode == 4
+
+
+def test_creating_a_vm_outlasts_a_short_absence_of_its_host(cluster):
+    with ThreadPoolExecutor() as pool:
+        with cluster.paused("host-0"):
+            told = pool.submit(cluster.run, "vm", "create", "web", "--on", "host-0", *SMALL, status=None)
+            eventually(lambda: told.done() or "unknown" in cluster.run("vm", "list").stdout, "the host to be missed")
+            # Together these take longer than the command leaves between its own looks.
+            for _ in range(10):
+                cluster.run("vm", "list")
+        # On a slow machine, the host may already have been missed, and the VM refused.
+        assert told.result().returncode in (0, 4), told.result().stderr
 
 
 def test_a_dry_run_does_not_promise_to_move_the_vms_of_an_unreachable_host(cluster):

@@ -88,15 +88,18 @@ v1::Vm look_at_created(Client& client, v1::CreateVmRequest request) {
   }
 }
 
-// A VM that one host has failed to start is soon given to another, if there is one to try.
+// A VM that one host has failed to start is soon given to another, if there is one to try. Its state is
+// unknown while hosts find their controllers again, as after those have restarted.
 v1::Vm await_start(Context& context, const v1::CreateVmRequest& request) {
   constexpr Duration kTimeToReassign = 5s;
+  constexpr Duration kTimeToReattach = 10s;
   const std::string& name = request.name();
   v1::Vm vm;
   Time last_starting = Time::clock::now();
   wait_until(name + " is still starting", [&] {
     vm = look_at_created(context.client(), request);
     if (vm.state() == v1::Vm::STARTING) last_starting = Time::clock::now();
+    if (vm.state() == v1::Vm::UNKNOWN) return Time::clock::now() >= last_starting + kTimeToReattach;
     if (vm.state() != v1::Vm::FAILED) return vm.state() != v1::Vm::STARTING;
     if (Time::clock::now() < last_starting + kTimeToReassign) return false;
     throw Error(Exit::kFailed,
