@@ -14,3 +14,17 @@ the allowance on three slow rounds, so where rounds are that long it begins at 9
 **Tests.** `fast-past-dooms-a-slow-path.py`.
 
 **Cost.** Each new path takes a few more round trips to reach its rate.
+
+## It came back with the new transport
+
+The VM then ended as `stalled`, with its throttle spent. We guessed at the throttle's allowance, which was wrong. A trace of every
+chunk showed two ways in which the host's best rate, 1 GB/s over another path, was still applied to this path of 1.2 MB/s:
+
+- **Its first window was 13 MB.** The whole VM left at once, so no chunk counted as having filled the window, and the host's rate stayed
+  high. A pause was predicted at 68 ms, overran, and took half of the guest's allowance.
+- **It had eight connections**, one for each thread that the fast path needed. They overflowed a queue of 20 ms, and a round of 280 ms
+  waited out a retransmission timeout with the guest throttled.
+
+A first window is now at most 256 KiB, and a path has no more connections than twice its own rate needs. The two were measured only
+together, beside each other on a busy machine: 15 of 28 runs failed before, and 0 of 84 after, in which the guest lost at most 357 ms.
+A very busy machine hides the bug (0 of 40 failed), since the first migration is then not fast.

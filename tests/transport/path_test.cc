@@ -312,6 +312,12 @@ TEST_F(PathTest, PingsThatWaitedForAStoppedHostDoNotSwellTheWindow) {
   EXPECT_LT(path.window(), 3_MiB);
 }
 
+TEST_F(PathTest, ANewPathIsNotFloodedAtTheRateOfItsHostsBest) {
+  path.serve({.due = Rate::of(1000_MiB, 1s)});
+  pong(1ms);
+  EXPECT_LE(path.window(), 256_KiB);
+}
+
 TEST_F(PathTest, ASpareCarriesNothingUntilAChannelStalls) {
   pong(1ms);
   open_spare();

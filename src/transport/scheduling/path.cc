@@ -9,6 +9,7 @@ namespace baton::transport {
 namespace {
 
 constexpr size_t kPongsKept = 3;
+constexpr uint64_t kChunksInAFirstWindow = 8;
 // Under a cap, only a chunk's own crossing shows how fast a pause would go, so chunks must not be much smaller.
 constexpr Duration kMostAheadOfACap = 250ms;
 
@@ -29,11 +30,13 @@ Duration Path::planned_trip() const {
 }
 
 Bytes Path::window() const {
-  const Rate rate = lower(service_.due, Rate{2 * present_rate_.bytes_per_s});
+  Bytes planned = lower(service_.due, Rate{2 * present_rate_.bytes_per_s}).in(planned_trip());
+  // What is due may rest on another path, a thousand times faster.
+  if (!present_rate_.known()) planned = std::min(planned, tuning_.worthwhile_chunk * kChunksInAFirstWindow);
   const Bytes while_no_queue = present_rate_.in(idle_trip() + short_queue() * 3 / 4);
   // A queue on the way back delays the answers, and a smaller window would not shorten it.
   const Bytes unanswered = present_rate_.in(std::min(on_return_, round_trip() - idle_trip()));
-  return std::max({rate.in(planned_trip()), while_no_queue, least_chunk() + service_.extra}) + unanswered;
+  return std::max({planned, while_no_queue, least_chunk() + service_.extra}) + unanswered;
 }
 
 // Smaller chunks cost more for each byte. But on a slow path, even one worthwhile chunk is too long a queue.

@@ -543,7 +543,10 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
   Entry& entry = *claim.entry;
   Path& path = entry.route->path;
   const bool paused = claim.urgency == Urgency::kPaused;
-  const auto for_threads = static_cast<size_t>(1 + meter_.best().bytes_per_s / tuning_.one_thread.bytes_per_s);
+  // On a slow path, the connections that a fast one needed would only overflow the queue.
+  const Rate on_such_paths{path.rate_is_settled() ? 2 * path.best_rate().bytes_per_s * static_cast<double>(routes) : 0};
+  const auto for_threads =
+      static_cast<size_t>(1 + lower(meter_.best(), on_such_paths).bytes_per_s / tuning_.one_thread.bytes_per_s);
   const size_t connections = std::max<size_t>(for_threads, contention_.connections());
   const auto busy = static_cast<size_t>(meter_.best().bytes_per_s / kBusyChannel.bytes_per_s);
   const size_t most = std::min<size_t>(std::max(busy, kUsualChannels), tuning_.channels);
