@@ -234,6 +234,11 @@ Contents read_store(const store::EtcdStore::Options& store, const fs::path& file
 
 }  // namespace
 
+std::string read_value(const store::EtcdStore::Options& store, const std::string& key, Duration patience) {
+  const store::Outcome outcome = Connection(store, patience).commit({.reads = {{key}}});
+  return outcome.entries.empty() ? "" : outcome.entries.front().value;
+}
+
 BackupSummary back_up(const store::EtcdStore::Options& store, const fs::path& file, Duration patience) {
   if (fs::exists(file)) throw file_exists(file);
   const Contents contents = read_store(store, file, patience);

@@ -16,6 +16,8 @@ struct BackupSummary {
 
 // Each throws Error if the store does not answer within `patience`.
 
+// The value under one key, which is empty if there is none.
+std::string read_value(const store::EtcdStore::Options& store, const std::string& key, Duration patience);
 // The file holds the store as it was at one revision, and appears only when it is whole. It must not exist yet.
 BackupSummary back_up(const store::EtcdStore::Options& store, const std::filesystem::path& file, Duration patience);
 // Refused if the store holds any VM, or another cluster. It may be repeated if it was interrupted.

@@ -3,6 +3,7 @@
 #include <google/protobuf/stubs/common.h>
 #include <grpc/support/log.h>
 
+#include "base/log.h"
 #include "cli/commands/commands.h"
 #include "cli/output/table.h"
 #include "simulation/settings/behaviour_flags.h"
@@ -91,6 +92,7 @@ Exit run(int argc, char** argv) {
   // A controller could not parse a request that held such text.
   const auto is_text = [](const char* word) { return google::protobuf::internal::IsStructurallyValidUTF8(word); };
   if (!std::all_of(argv + 1, argv + argc, is_text)) return complain(Exit::kBadInput, "every argument must be UTF-8");
+  log::start("baton", "", "error");
   Context context;
   sim::BehaviourFlags behaviours;
   CLI::App app("Baton moves running VMs, and their devices, from host to host.", "baton");

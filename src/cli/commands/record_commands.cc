@@ -6,7 +6,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/log.h"
 #include "cli/backup.h"
 #include "cli/commands/commands.h"
 #include "cli/output/table.h"
@@ -56,7 +55,6 @@ void add_copying(CLI::App& command, Context& context, decltype(&back_up) copy, c
     }
     if (store.members.empty()) store = LocalCluster::open(context.flags.dir).store();
     given.store.check(context.flags.insecure);
-    log::start("baton", "", "error");
     const BackupSummary summary = copy(store, given.file, context.flags.timeout);
     const nlohmann::json json{{"cluster", summary.cluster.value}, {"vms", summary.vms}, {"hosts", summary.hosts}};
     context.print({fmt::format("Cluster {}, with {} VMs on {} hosts, {}\n", printable(summary.cluster.value),

@@ -14,7 +14,10 @@
 #include <thread>
 
 #include "base/system_error.h"
+#include "cli/backup.h"
 #include "cli/error.h"
+#include "control/hosts/voters.h"
+#include "control/state/keys.h"
 #include "qemu/settings/settings.h"
 #include "security/authority.h"
 #include "storage/folder/folder.h"
@@ -263,6 +266,8 @@ void LocalCluster::provide_storage() {
 std::vector<std::string> LocalCluster::start() {
   create_store_if_empty();
   provide_storage();
+  const bool is_new = std::ranges::all_of(programs_, [](const Program& program) { return program.pid == 0; }) &&
+                      std::ranges::all_of(runs_, [](const auto& host) { return host.second == 0; });
   std::vector<std::string> started;
   for (Program& program : programs_) {
     if (Session{program.pid, dir_ / program.name}.leader_runs()) continue;
@@ -275,6 +280,7 @@ std::vector<std::string> LocalCluster::start() {
     started.push_back(program.name);
   }
   wait_for_hosts(started);
+  if (is_new) wait_for_voters();
   return started;
 }
 
@@ -319,6 +325,17 @@ void LocalCluster::create_cluster_if_absent(Client& client) {
   v1::ChangeRequest request;
   request.set_name(id_);
   client.call(&Client::Stub::CreateCluster, request);
+}
+
+// The first host to attach is the only voter for a moment, and until others join it the cluster cannot do without it.
+void LocalCluster::wait_for_voters() const {
+  const Time give_up = std::chrono::steady_clock::now() + kStartsWithin;
+  for (cluster::QuorumRecord quorum; std::chrono::steady_clock::now() < give_up; std::this_thread::sleep_for(20ms)) {
+    quorum.ParseFromString(read_value(store(), control::keys::kQuorum, kStartsWithin));
+    if (std::cmp_equal(quorum.voters_size(), control::voters_among(runs_.size())) && quorum.next().empty()) return;
+  }
+  throw Error(Exit::kFailed, fmt::format("the cluster chose no voters within {}. The logs are {}/*/log",
+                                         to_string(kStartsWithin), dir_.string()));
 }
 
 store::EtcdStore::Options LocalCluster::store() const {

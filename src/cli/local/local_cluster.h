@@ -88,6 +88,7 @@ class LocalCluster {
   void find_program_that_was_starting();
   // Only if no member runs, and none has anything on its disk.
   void create_store_if_empty() const;
+  void wait_for_voters() const;
   // Only for hosts that have no --storage-dir yet: those of a new cluster, or of one that 0.1.0 made.
   void provide_storage();
   void wait_for_hosts(const std::vector<std::string>& started);

@@ -80,8 +80,7 @@ size_t count_of_voters(const std::vector<Candidate>& candidates) {
   // Cordoned hosts may be switched off together, and for good. The others must then be a majority, to replace them.
   // A single one cannot be, and then fewer voters would only mean less slack.
   const size_t wanted = staying >= 2 ? std::min(up, 2 * staying) : up;
-  size_t count = std::min(candidates.size(), std::clamp<size_t>(wanted, 3, kMostVoters));
-  if (count > 2 && count % 2 == 0) --count;
+  const size_t count = voters_among(std::min(candidates.size(), std::max<size_t>(wanted, 3)));
   return 2 * up < count ? 0 : count;
 }
 
