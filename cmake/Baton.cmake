@@ -69,11 +69,16 @@ function(baton_library name)
   target_link_libraries(${name} PUBLIC ${ARG_USES})
 endfunction()
 
-# baton_program(name SOURCES ... USES ...): a program that is installed.
+# baton_program(name SOURCES ... USES ... [SIMULATION ...]): a program that is installed.
+# Its main.cc joins the libraries under SIMULATION to it, in a build that has them.
 function(baton_program name)
-  cmake_parse_arguments(ARG "" "" "SOURCES;USES" ${ARGN})
+  cmake_parse_arguments(ARG "" "" "SOURCES;USES;SIMULATION" ${ARGN})
   add_executable(${name} ${ARG_SOURCES})
   target_link_libraries(${name} PRIVATE baton_version ${ARG_USES})
+  if(BATON_SIMULATION)
+    target_link_libraries(${name} PRIVATE ${ARG_SIMULATION})
+    set_property(SOURCE main.cc APPEND PROPERTY COMPILE_DEFINITIONS BATON_SIMULATION)
+  endif()
   install(TARGETS ${name} COMPONENT programs)
   add_dependencies(programs ${name})
 endfunction()

@@ -23,6 +23,7 @@ else()
 endif()
 
 baton_program(baton-device SOURCES device/device_main.cc USES baton_sim ${runtime})
+add_dependencies(baton-qemu baton-device)
 baton_program(baton-vm SOURCES process/vm_main.cc USES baton_sim ${runtime})
 add_dependencies(baton-vm baton-device)
 baton_program(baton-reference SOURCES process/reference_main.cc USES baton_sim absl::strings protobuf::libprotobuf)

@@ -15,4 +15,5 @@ baton_program(baton
           commands/label_command.cc commands/revocation_commands.cc commands/storage_commands.cc commands/vm_commands.cc
           commands/real_guests/commands.cc local/real_guest_flags.cc
           commands/policy_commands.cc rollouts/commands.cc rollouts/worker.cc
-  USES baton_behaviour_flags baton_cli baton_qemu_probe baton_settings)
+  USES baton_cli baton_qemu_probe baton_settings
+  SIMULATION baton_behaviour_flags)

@@ -3,9 +3,13 @@
 #include <google/protobuf/stubs/common.h>
 #include <grpc/support/log.h>
 
+#include "cli/commands/backend_flags.h"
 #include "cli/commands/commands.h"
 #include "cli/output/table.h"
+
+#ifdef BATON_SIMULATION
 #include "simulation/settings/behaviour_flags.h"
+#endif
 
 namespace baton::cli {
 namespace {
@@ -92,7 +96,11 @@ Exit run(int argc, char** argv) {
   const auto is_text = [](const char* word) { return google::protobuf::internal::IsStructurallyValidUTF8(word); };
   if (!std::all_of(argv + 1, argv + argc, is_text)) return complain(Exit::kBadInput, "every argument must be UTF-8");
   Context context;
+#ifdef BATON_SIMULATION
   sim::BehaviourFlags behaviours;
+#else
+  BackendFlags behaviours;
+#endif
   CLI::App app("Baton moves running VMs, and their devices, from host to host.", "baton");
   app.footer(kFooter)->fallthrough()->require_subcommand(1);
   app.formatter(std::make_shared<PlainHelp>())->group("Commands");

@@ -12,5 +12,4 @@ baton_library(baton_qemu
           machine/throttle.cc network/nic.cc
   USES baton_handover baton_qemu_probe xxhash protobuf::libprotobuf)
 
-baton_program(baton-qemu SOURCES main.cc USES baton_qemu baton_sim)
-add_dependencies(baton-qemu baton-device)
+baton_program(baton-qemu SOURCES main.cc USES baton_qemu SIMULATION baton_sim)

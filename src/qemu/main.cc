@@ -4,7 +4,10 @@
 #include "hypervisor/ipc/spawn.h"
 #include "qemu/machine/probe.h"
 #include "qemu/vm_loop.h"
+
+#ifdef BATON_SIMULATION
 #include "simulation/vm/process/guest_devices.h"
+#endif
 
 namespace {
 
@@ -28,9 +31,15 @@ int main(int argc, char** argv) try {
   hypervisor::ignore_harmless_signals();
   hypervisor::RunFolder::note_own_pid(hypervisor::kLockFd);
   hypervisor::AgentLink agent;
+#ifdef BATON_SIMULATION
   const auto make_devices = [&](const v1::VmSpec& spec, uint64_t epoch) {
     return std::make_unique<sim::GuestDevices>(arguments, agent, spec, epoch);
   };
+#else
+  const auto make_devices = [](const v1::VmSpec&, uint64_t) -> std::unique_ptr<qemu::Devices> {
+    throw std::runtime_error("its host's Baton was built without simulated devices");
+  };
+#endif
   return qemu::VmLoop(arguments, agent, make_devices).run();
 } catch (const std::exception& error) {
   std::fprintf(stderr, "baton-qemu: %s\n", error.what());
