@@ -16,4 +16,5 @@ baton_program(baton
           fencing/commands.cc fencing/events_command.cc fencing/restart_command.cc
           commands/real_guests/commands.cc local/real_guest_flags.cc
           commands/policy_commands.cc rollouts/commands.cc rollouts/worker.cc
-  USES baton_behaviour_flags baton_cli baton_qemu_probe baton_settings)
+  USES baton_cli baton_qemu_probe baton_settings
+  SIMULATION baton_behaviour_flags)

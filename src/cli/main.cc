@@ -4,9 +4,13 @@
 #include <grpc/support/log.h>
 
 #include "base/log.h"
+#include "cli/commands/backend_flags.h"
 #include "cli/commands/commands.h"
 #include "cli/output/table.h"
+
+#ifdef BATON_SIMULATION
 #include "simulation/settings/behaviour_flags.h"
+#endif
 
 namespace baton::cli {
 namespace {
@@ -94,7 +98,11 @@ Exit run(int argc, char** argv) {
   if (!std::all_of(argv + 1, argv + argc, is_text)) return complain(Exit::kBadInput, "every argument must be UTF-8");
   log::start("baton", "", "error");
   Context context;
+#ifdef BATON_SIMULATION
   sim::BehaviourFlags behaviours;
+#else
+  BackendFlags behaviours;
+#endif
   CLI::App app("Baton moves running VMs, and their devices, from host to host.", "baton");
   app.footer(kFooter)->fallthrough()->require_subcommand(1);
   app.formatter(std::make_shared<PlainHelp>())->group("Commands");
