@@ -84,6 +84,8 @@ def main():
         return share.launch(plan, _programs(), arguments)
     _clear(arguments.out)
     programs = _programs()
+    if plan.workload.fence_after_s and plan.real_hosts and "BATON_BIN" not in os.environ:
+        subprocess.run([REPOSITORY / "scripts/install", "fencing"])  # If it fails, the run says what is missing.
     if arguments.plain_tcp:
         return plain_tcp.launch(plan, arguments.plain_tcp, programs, arguments.out.resolve())
     # Only now: importing these needs protoc, which the build installs.

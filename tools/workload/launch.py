@@ -51,7 +51,7 @@ def _check_machine(plan, programs):
     if plan.workload.fence_after_s:
         needed = (*needed, "baton-power", "baton-beat")
         if plan.real_hosts and (tools := power_panel.missing_tools()):
-            raise CannotRun(f"fence_after_s needs {', '.join(tools)}; run scripts/install workload")
+            raise CannotRun(f"fence_after_s needs {', '.join(tools)}; run scripts/install fencing")
     if missing := [name for name in needed if not os.access(programs / name, os.X_OK)]:
         raise CannotRun(f"{programs} lacks {', '.join(missing)}; run scripts/build")
     if plan.real_guests:
