@@ -31,7 +31,16 @@ def programs(tmp_path_factory):
 
 
 def test_it_has_no_program_of_the_simulation(programs):
-    names = {"baton", "baton-beat", "baton-controller", "baton-disk", "baton-host", "baton-power", "baton-qemu", "baton-store"}
+    names = {
+        "baton",
+        "baton-beat",
+        "baton-controller",
+        "baton-disk",
+        "baton-host",
+        "baton-power",
+        "baton-qemu",
+        "baton-store",
+    }
     assert {program.name for program in programs.iterdir()} == names
 
 

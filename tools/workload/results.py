@@ -49,6 +49,7 @@ def _lines(summary):
         summary, errors_logged="{} errors", sound_hosts_called_unreachable="{} sound hosts called unreachable"
     )
     yield "outage", _spread(summary["outage_after_heal_s"], "s after the heal")
+    yield "restarts", _spread(summary["restart_s"], "s after the fault")
     if control := summary.get("control_plane"):
         yield "controller", _spread(control["controller_cores"], "cores", "peak")
         yield "store", _spread(control["store_puts_s"], "puts a second", "peak")

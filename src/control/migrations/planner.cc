@@ -139,7 +139,7 @@ void Planner::on_drain(const Drain& drain) {
 void Planner::review_soon(const std::string& name) {
   const Vm* vm = membership_.planning() ? context_.fleet.vm(name) : nullptr;
   if (!vm) return;
-  if (vm->owner->record.fenced()) {
+  if (vm->owner->record.fenced() && vm->record.attempt().state() == cluster::Attempt::OPEN) {
     lost_.emplace(-vm->record.policy().priority(), name);
   } else {
     (is_pressing(*vm, context_.fleet) ? pressing_ : routine_).push(name);
@@ -154,10 +154,11 @@ void Planner::review_after(const std::string& vm, Duration delay) {
 void Planner::work() {
   for (size_t done = 0; writing_.size() < kMostWritesInFlight; ++done) {
     Queue& queue = pressing_.order.empty() ? routine_ : pressing_;
-    if (queue.order.empty() && lost_.empty()) return;
+    const bool lost_are_due = !lost_.empty() && -lost_.begin()->first >= priority_awaited();
+    if (queue.order.empty() && !lost_are_due) return lost_.empty() ? void() : alarm_.ring_within(kLookAtLimitEvery);
     if (done == kReviewsInOneTurn) return alarm_.ring_soon();
     // Thousands may be looking for room in vain, so they get only every other review.
-    const bool takes_lost = !lost_.empty() && (queue.order.empty() || done % 2 == 0);
+    const bool takes_lost = lost_are_due && (queue.order.empty() || done % 2 == 0);
     const std::string name = takes_lost ? lost_.extract(lost_.begin()).value().second : queue.pop();
     const Vm* vm = context_.fleet.vm(name);
     if (vm && membership_.planning() && !is_writing(name)) review(*vm);

@@ -20,6 +20,8 @@ class Planner : public Fleet::Listener {
 
   void on_planner_changed();
   void on_host(const Host& host) override;
+  // The VMs of fenced hosts that are less urgent than this leave the room to those that are about to join them.
+  std::function<int32_t()> priority_awaited = [] { return INT32_MIN; };
 
   // Creates a migration and opens its first attempt in one write, or records that the VM fits nowhere.
   // Returns false, having done nothing, if the VM must wait.

@@ -11,16 +11,15 @@ namespace {
 
 constexpr Duration kReviewEvery = 1s;
 constexpr Duration kReadEvery = 10s;
-// Thousands of hosts may be cut off, and none of them is to be touched.
-constexpr Duration kReadInPartitionEvery = 5min;
+// So that reading thousands of hosts that are cut off, again and again, takes no more than two or three processors.
+constexpr Duration kRestForEachSuspect = 50ms;
 // A fence or a cut follows what was seen this soon, or not at all.
 constexpr Duration kFreshFor = 3s;
 constexpr Duration kRestAfterAllFailed = 30s;
 constexpr Duration kRestAfterHoldWrite = 5s;
 constexpr size_t kMostHoldWrites = 100;
 // Hosts that lose their power together are missed up to this far apart.
-constexpr Duration kLongestGathering = 10s;
-constexpr size_t kFencesInOneTurn = 200;
+constexpr Duration kMissedApart = 10s;
 
 std::string identity_of(const Host& host, const PowerTable& table) {
   std::string identity = fmt::format("{} {}", host.record.run(), host.record.reachability_changed_at());
@@ -29,14 +28,12 @@ std::string identity_of(const Host& host, const PowerTable& table) {
   return identity;
 }
 
-// The lowest and the highest of its VMs'.
-std::pair<int32_t, int32_t> priorities_on(const Host& host) {
-  std::pair range{INT32_MAX, INT32_MIN};
+int32_t highest_priority_on(const Host& host) {
+  int32_t highest = INT32_MIN;
   for (const Vm* vm : host.vms) {
-    const int32_t priority = vm->record.policy().priority();
-    if (vm->owner == &host) range = {std::min(range.first, priority), std::max(range.second, priority)};
+    if (vm->owner == &host) highest = std::max(highest, vm->record.policy().priority());
   }
-  return range;
+  return highest;
 }
 
 // It is probably being rebooted or flashed.
@@ -55,8 +52,7 @@ const v1::PowerMethod* Fencer::Suspect::off_by() const {
 Fencer::Fencer(Context& context, Helpers helpers)
     : context_(context),
       helpers_(helpers),
-      schedule_(context, helpers.membership, [this](const Host& host) { review(host); }),
-      fence_alarm_(context.timers, [this] { fence_together(); }) {
+      schedule_(context, helpers.membership, [this](const Host& host) { review(host); }) {
   context.fleet.add_listener(*this);
 }
 
@@ -66,7 +62,7 @@ void Fencer::on_host(const Host& host) {
   const bool silent = host.in_service() && !host.up() && host.accounted_for;
   const std::string identity = silent ? identity_of(host, helpers_.table) : "";
   if (const auto old = suspects_.find(&host); old != suspects_.end() && old->second->identity != identity) {
-    if (const auto& rank = old->second->rank) ranks_.erase(*rank);
+    set_about_to_be_fenced(*old->second, false);
     suspects_.erase(old);
     helpers_.brakes.set_unexplained(host, false);
     helpers_.second_opinion.forget(host);
@@ -114,6 +110,7 @@ std::optional<PowerHold> Fencer::advance(Suspect& suspect) {
   const bool seems_alive = std::max(opinion.alive_at, suspect.called_at) >
                            now - std::max(table.wait(), SecondOpinion::time_to_tell(table.beat_interval()));
   const bool is_due = wait_left(host) <= 0s && !seems_alive;
+  set_about_to_be_fenced(suspect, suspect.off_by() && !seems_alive && wait_left(host) <= kMissedApart);
   std::optional<PowerHold> partition = suspect.off_by() ? std::nullopt : partition_around(suspect);
 
   if (const v1::PowerMethod* method = suspect.off_by()) {
@@ -121,8 +118,9 @@ std::optional<PowerHold> Fencer::advance(Suspect& suspect) {
     const bool may_be_contradicted = std::ranges::any_of(method->devices(), &v1::PowerDevice::trusted) &&
                                      opinion.watched_for <= SecondOpinion::time_to_tell(table.beat_interval());
     if (is_due && !may_be_contradicted && !suspect.busy)
-      suspect.read_at > now - kFreshFor ? fence_soon(suspect) : read(suspect);
-  } else if (!suspect.busy && suspect.read_at < now - (partition ? kReadInPartitionEvery : kReadEvery)) {
+      suspect.read_at > now - kFreshFor ? fence(suspect) : read(suspect);
+  } else if (!suspect.busy &&
+             suspect.read_at < now - std::max(kReadEvery, kRestForEachSuspect * std::ssize(suspects_))) {
     read(suspect);
   }
 
@@ -171,7 +169,8 @@ std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const Secon
     return PowerHold{v1::HostPower::POWER_UNKNOWN,
                      "it still reads on after a cut; cut its power yourself, and fence it"};
   }
-  if (const auto other = being_cut_.lock(); other && (other->busy || other->off_by())) return std::nullopt;
+  const std::shared_ptr<Suspect> other = being_cut_.lock();
+  if (other && (other->busy || (other->off_by() && other->read_at > context_.now() - kFreshFor))) return std::nullopt;
   const v1::PowerMethod& method = *answering[suspect.cuts_tried % answering.size()];
   if (++suspect.cuts_tried % answering.size() == 0) suspect.next_cut = context_.now() + kRestAfterAllFailed;
   record_intent(suspect, method);
@@ -189,8 +188,6 @@ void Fencer::read(Suspect& suspect) {
     suspect->busy = false;
     suspect->reading = std::move(results);
     suspect->read_at = context_.now();
-    if (const auto rank = std::exchange(suspect->rank, std::nullopt)) ranks_.erase(*rank);
-    if (suspect->off_by()) suspect->rank = ranks_.insert(priorities_on(suspect->host).second);
     count(*suspect);
     schedule_.visit_within(suspect->host, 0s);
   });
@@ -247,31 +244,14 @@ void Fencer::cut(Suspect& suspect, const v1::PowerMethod& method, Time deadline,
   });
 }
 
-void Fencer::fence_soon(Suspect& suspect) {
-  suspect.busy = true;
+void Fencer::set_about_to_be_fenced(Suspect& suspect, bool soon) {
   if (const auto rank = std::exchange(suspect.rank, std::nullopt)) ranks_.erase(*rank);
-  if (to_fence_.empty()) {
-    gathering_since_ = context_.now();
-    lowest_to_fence_ = INT32_MAX;
-  }
-  lowest_to_fence_ = std::min(lowest_to_fence_, priorities_on(suspect.host).first);
-  to_fence_.push_back(ref(suspect));
-  fence_alarm_.ring_soon();
-}
-
-// The VMs of the first host to be fenced would take the room that more urgent ones on the next host need.
-void Fencer::fence_together() {
-  const bool is_outranked = !ranks_.empty() && *ranks_.rbegin() > lowest_to_fence_;
-  if (is_outranked && context_.now() < gathering_since_ + kLongestGathering)
-    return fence_alarm_.ring_by(gathering_since_ + kLongestGathering);
-  for (size_t done = 0; done < kFencesInOneTurn && !to_fence_.empty(); ++done, to_fence_.pop_front()) {
-    if (const std::shared_ptr<Suspect> suspect = to_fence_.front().lock()) fence(*suspect);
-  }
-  if (!to_fence_.empty()) fence_alarm_.ring_soon();
+  if (soon) suspect.rank = ranks_.insert(highest_priority_on(suspect.host));
 }
 
 void Fencer::fence(Suspect& suspect) {
   const Host& host = suspect.host;
+  suspect.busy = true;
   cluster::HostRecord record = host.record;
   record.set_fenced_through(describe(*suspect.off_by()));
   // That cut has arrived. An earlier one still may.

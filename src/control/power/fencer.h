@@ -38,6 +38,8 @@ class Fencer : private Fleet::Listener {
 
   void on_host(const Host& host) override;
   void on_planner_changed() { schedule_.on_planner_changed(); }
+  // The highest priority of a VM whose host has been read as off, and will be fenced within seconds.
+  int32_t priority_awaited() const { return ranks_.empty() ? INT32_MIN : *ranks_.rbegin(); }
 
  private:
   // One absence of one run, with one set of devices. It is dropped if any of those changes.
@@ -57,7 +59,7 @@ class Fencer : private Fleet::Listener {
     // Present once the latest cut has been confirmed: HostRecord.cut_pending_until as that cut found it, and left it.
     std::optional<std::pair<uint64_t, uint64_t>> confirmed_cut;
     Time next_hold_write = Time::min();
-    // While it reads as off and is not yet among those to fence: the highest priority of its VMs.
+    // While it is about to be fenced: the highest priority of its VMs.
     std::optional<std::multiset<int32_t>::iterator> rank;
 
     // The method that shows the host to be off, unless another device says otherwise.
@@ -76,8 +78,7 @@ class Fencer : private Fleet::Listener {
   void read(Suspect& suspect);
   void record_intent(Suspect& suspect, const v1::PowerMethod& method);
   void cut(Suspect& suspect, const v1::PowerMethod& method, Time deadline, std::pair<uint64_t, uint64_t> pending);
-  void fence_soon(Suspect& suspect);
-  void fence_together();
+  void set_about_to_be_fenced(Suspect& suspect, bool soon);
   void fence(Suspect& suspect);
   void record_hold(Suspect& suspect, const PowerHold& hold);
   Ref ref(const Suspect& suspect) const { return suspects_.at(&suspect.host); }
@@ -89,12 +90,7 @@ class Fencer : private Fleet::Listener {
   // Whose power is being cut. One at a time, since each counts on the room that is left.
   Ref being_cut_;
   size_t hold_writes_ = 0;
-
   std::multiset<int32_t> ranks_;
-  std::deque<Ref> to_fence_;
-  int32_t lowest_to_fence_ = 0;
-  Time gathering_since_;
-  Alarm fence_alarm_;
 };
 
 }  // namespace baton::control

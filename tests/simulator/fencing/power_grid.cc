@@ -40,7 +40,7 @@ void PowerGrid::install(const v1::FencingPolicy& policy) {
     v1::PowerDevice& outlet = *given.add_methods()->add_devices() = bmc;
     outlet.set_agent("fence_apc");
     outlet.set_trusted(true);
-    (*outlet.mutable_options())["plug"] = "1";
+    (*outlet.mutable_options())["plug"] = given.name();
   }
   client_.change(&control::Api::set_power_devices, request);
   world_.run_for(5s);

@@ -53,9 +53,10 @@ TEST(Restarts, NewVmsAndRolloutsLeaveTheReserveFreeAndRestartsUseIt) {
   EXPECT_TRUE(site.moves_within(0, 2 * Site::kWait));
 }
 
-absl::StatusOr<v1::ListEventsResponse> list(Site& site, Controller& controller, const std::string& request) {
-  return site.await<v1::ListEventsResponse>(
-      [&](auto reply) { controller.run()->core().api().list_events(parse<v1::ListEventsRequest>(request), reply); });
+absl::StatusOr<v1::ListEventsResponse> list(World& world, Controller& controller, const std::string& request) {
+  return await<v1::ListEventsResponse>(world, [&](auto reply) {
+    controller.run()->core().api().list_events(parse<v1::ListEventsRequest>(request), reply);
+  });
 }
 
 TEST(Events, ACursorNeitherSkipsNorRepeatsAcrossControllersWhoseMirrorsLag) {
@@ -69,7 +70,7 @@ TEST(Events, ACursorNeitherSkipsNorRepeatsAcrossControllersWhoseMirrorsLag) {
   std::string cursor;
   const auto read_on = [&](int size) {
     const auto page =
-        list(site, world.random.pick(world.controllers), fmt::format("page {{ size: {} token: '{}' }}", size, cursor));
+        list(world, world.random.pick(world.controllers), fmt::format("page {{ size: {} token: '{}' }}", size, cursor));
     if (!page.ok()) return;
     for (const Event& event : page->events()) seen.push_back(event.cursor());
     cursor = page->next_page_token().empty() ? page->cursor() : page->next_page_token();
@@ -83,17 +84,17 @@ TEST(Events, ACursorNeitherSkipsNorRepeatsAcrossControllersWhoseMirrorsLag) {
   read_on(1000);
 
   std::vector<std::string> all;
-  const auto whole = list(site, world.controllers[0], "page { size: 1000 }");
+  const auto whole = list(world, world.controllers[0], "page { size: 1000 }");
   for (const Event& event : whole->events()) all.push_back(event.cursor());
   EXPECT_GT(all.size(), 100);
   EXPECT_EQ(seen, all);
 }
 
 TEST(Events, TheyAreErasedAfterAWeekAndACursorFromBeforeSaysSo) {
-  Site site(fleet_of(3));
-  World& world = site.world;
-  const std::string first = list(site, site.planner(), "")->events(0).cursor();
-  const std::string last = list(site, site.planner(), "")->cursor();
+  World world(fleet_of(3).fleet, /*seed=*/1);
+  world.run_for(10s);
+  const std::string first = list(world, world.controllers[0], "")->events(0).cursor();
+  const std::string last = list(world, world.controllers[0], "")->cursor();
   // Controllers that start go on from the clock's reading in the store.
   const auto let_pass = [&](Duration time) {
     for (Controller& controller : world.controllers) controller.stop(/*power_lost=*/false);
@@ -107,13 +108,12 @@ TEST(Events, TheyAreErasedAfterAWeekAndACursorFromBeforeSaysSo) {
     for (Controller& controller : world.controllers) controller.start();
     world.run_for(30s);
   };
-  world.faults.begin(FaultHistory::kControlPlane);
   let_pass(control::EventLog::kKeptFor - 1h);
-  EXPECT_EQ(list(site, site.planner(), "")->events_size(), 3);
+  EXPECT_EQ(list(world, world.controllers[0], "")->events_size(), 3);
   let_pass(1h);
-  EXPECT_EQ(list(site, site.planner(), "")->events_size(), 0);
-  EXPECT_TRUE(absl::IsOutOfRange(list(site, site.planner(), "page { token: '" + first + "' }").status()));
-  EXPECT_TRUE(list(site, site.planner(), "page { token: '" + last + "' }").ok());
+  EXPECT_EQ(list(world, world.controllers[0], "")->events_size(), 0);
+  EXPECT_TRUE(absl::IsOutOfRange(list(world, world.controllers[0], "page { token: '" + first + "' }").status()));
+  EXPECT_TRUE(list(world, world.controllers[0], "page { token: '" + last + "' }").ok());
 }
 
 }  // namespace

@@ -19,6 +19,14 @@ inline Scenario fleet_of(size_t hosts, uint32_t racks = 1, uint32_t slots = 8) {
   return scenario;
 }
 
+template <typename Response>
+absl::StatusOr<Response> await(World& world, auto start) {
+  const auto answer = std::make_shared<std::optional<absl::StatusOr<Response>>>();
+  start(control::Reply<Response>([answer](absl::StatusOr<Response> response) { *answer = std::move(response); }));
+  world.run_until([&] { return answer->has_value(); }, 60s);
+  return answer->value_or(absl::DeadlineExceededError("no answer"));
+}
+
 struct Site : Stage {
   static constexpr Duration kWait = 15s;
 
@@ -51,19 +59,12 @@ struct Site : Stage {
   // Both wait for the answer.
   template <typename Response>
   Response get(void (control::Api::*method)(v1::GetRequest, control::Reply<Response>), const std::string& name) {
-    return await<Response>([&](auto reply) { client.get(method, name, reply); }).value_or(Response{});
+    return await<Response>(world, [&](auto reply) { client.get(method, name, reply); }).value_or(Response{});
   }
   template <typename Request, typename Response>
   absl::Status change(void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>),
                       const std::string& request) {
-    return await<Response>([&](auto reply) { client.change(method, parse<Request>(request), reply); }).status();
-  }
-  template <typename Response>
-  absl::StatusOr<Response> await(auto start) {
-    const auto answer = std::make_shared<std::optional<absl::StatusOr<Response>>>();
-    start(control::Reply<Response>([answer](absl::StatusOr<Response> response) { *answer = std::move(response); }));
-    world.run_until([&] { return answer->has_value(); }, 60s);
-    return answer->value_or(absl::DeadlineExceededError("no answer"));
+    return await<Response>(world, [&](auto reply) { client.change(method, parse<Request>(request), reply); }).status();
   }
 
   const cluster::HostRecord& record(size_t host) const { return world.records.hosts.at(host_name(host)); }
