@@ -31,7 +31,9 @@ Duration Reachability::time_to_call_again() const {
 
 void Reachability::on_session_changed(const Host& host) {
   // While a crowd of missing hosts is still arriving, the rest of it is only late.
-  if (doubts_.erase(host.name) > 0 && sessions_.attached(host.name)) {
+  // Those that return from maintenance are no part of it. In a rollout they never stop coming.
+  const bool was_maintained = (host.cordoned() && host.vms.empty()) || host.maintenance == Maintenance::kUnconfirmed;
+  if (doubts_.erase(host.name) > 0 && sessions_.attached(host.name) && !was_maintained) {
     // Hosts that have never been here are not missing, so a crowd of them shows only in how fast they come.
     const Duration earned = std::max(crowd_until_, context_.now()) - context_.now() + kWaitForEachMissing;
     const Duration wait = std::max<Duration>(earned, kWaitForEachMissing * std::ssize(doubts_));

@@ -36,6 +36,18 @@ TEST(Fencing, ARackThatIsReadAsOffIsFencedWhateverTheLimit) {
   EXPECT_THAT(site.grid.cuts_sent, IsEmpty());
 }
 
+TEST(Fencing, HostsThatKeepReturningFromMaintenanceDoNotHideDeadOnes) {
+  Scenario scenario = fleet_of(30, 3);
+  scenario.fleet.controllers = 1;
+  scenario.vms.clear();
+  Site site(scenario);
+  ASSERT_TRUE(site.change(&Api::cordon_hosts, "selector { racks: 'rack-1' } reason: 'kernel'").ok());
+  for (size_t host = 0; host < 30; host += 3) site.grid.turn_off(site.world.hosts[host]);
+  for (size_t turn = 0; turn < 250; ++turn, site.world.run_for(100ms))
+    site.world.after(500ms, site.strike("crash", 1 + 3 * (turn % 10)));
+  EXPECT_TRUE(site.record(0).fenced());
+}
+
 TEST(Fencing, TheNextDeviceIsTriedAndTheHostIsKeptOutWhileTheFirstMayStillAct) {
   Site site(fleet_of(4));
   site.grid[site.world.hosts[0]].bmc = Mood::kDeaf;
