@@ -9,7 +9,7 @@ from support.certificates import dial, issue
 from support.cluster import SMALL, eventually
 from workload.messages import pb
 
-DATA, HEADERS, SETTINGS = 0, 1, 4
+DATA, HEADERS, SETTINGS, PING, WINDOW_UPDATE = 0, 1, 4, 6, 8
 
 
 def frame(kind, payload, flags=0, stream=1):
@@ -24,6 +24,24 @@ def begin_call(connection, path):
     connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, b"", stream=0))
     connection.recv(4096)
     connection.sendall(frame(SETTINGS, b"", flags=1, stream=0) + frame(HEADERS, block.encode(), flags=4))
+
+
+def send_within_windows(connection, pieces):
+    """At up to 13 MB/s. To overrun a window would have gRPC close the connection by itself."""
+    windows = [65535, 65535]
+    replies = connection.makefile("rb")
+    for number, piece in enumerate(pieces):
+        while min(windows) < len(piece):
+            if len(header := replies.read(9)) < 9:
+                raise ConnectionResetError
+            payload = replies.read(int.from_bytes(header[:3], "big"))
+            if header[3] == WINDOW_UPDATE:
+                windows[header[8]] += int.from_bytes(payload, "big")
+            elif header[3] == PING:
+                connection.sendall(frame(PING, payload, flags=1, stream=0))
+        connection.sendall(frame(DATA, piece))
+        windows = [window - len(piece) for window in windows]
+        time.sleep(0.005 if number % 4 == 0 else 0)
 
 
 def refusal_of(watch):
@@ -68,11 +86,7 @@ def test_a_connection_that_sends_a_message_without_end_is_closed(cluster):
     viewer.ListHosts()
     with dial(cluster.controllers[0], cluster.viewer, "baton-controller", alpn=["h2"]) as connection:
         begin_call(connection, "/baton.v1.Baton/ListHosts")
-        connection.sendall(frame(DATA, b"\0" + (1 << 30).to_bytes(4, "big")))
         with pytest.raises(OSError):
-            # Slowly enough for the controller to widen the stream's window, which nothing here reads.
-            for _ in range(4000):
-                connection.sendall(frame(DATA, bytes(1 << 14)) * 4)
-                time.sleep(0.005)
+            send_within_windows(connection, [b"\0" + (1 << 30).to_bytes(4, "big"), *[bytes(1 << 14)] * 16000])
     assert "too many unfinished messages" in (cluster.dir / "controller-0/log").read_text()
     assert viewer.ListHosts().hosts
