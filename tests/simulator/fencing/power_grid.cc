@@ -121,7 +121,9 @@ void PowerGrid::check_fences() {
   for (const auto& [name, record] : world_.records.hosts) {
     if (!record.fenced() || record.fenced_through().empty()) continue;
     world_.log.reach("power", record.cut_run() == record.run() ? "fenced after a cut" : "found off");
-    if (ended_runs_[name] != record.run()) world_.log.violate("fencing", "{} was fenced, but never was off", name);
+    // A run's registration may reach the store after its host has lost power.
+    if (machines_[name].off || ended_runs_[name] == record.run()) continue;
+    world_.log.violate("fencing", "{} is on, and run {} was fenced without having lost power", name, record.run());
   }
 }
 
