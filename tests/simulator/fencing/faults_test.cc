@@ -68,7 +68,8 @@ TEST(Fencing, NoVmRunsTwiceAndAllRunAgainThroughLateCutsSilentDevicesAndFailingP
       for (Host& host : world.hosts) site.grid.turn_on(host);
     }
     for (const Scenario::Vm& vm : site.scenario.vms)
-      EXPECT_TRUE(site.checkers.copies.running_on(vm.name)) << vm.name.value;
+      EXPECT_TRUE(site.checkers.copies.running_on(vm.name))
+          << site.get(&control::Api::get_vm, vm.name.value).waiting_for();
     coverage.insert(world.log.coverage().begin(), world.log.coverage().end());
   }
   if (BATON_SANITIZED) return;
