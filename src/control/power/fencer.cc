@@ -171,6 +171,11 @@ std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const Secon
   }
   const std::shared_ptr<Suspect> other = being_cut_.lock();
   if (other && (other->busy || (other->off_by() && other->read_at > context_.now() - kFreshFor))) return std::nullopt;
+  // It may have gone off meanwhile, and a needless cut that fails would keep it out for minutes.
+  if (suspect.read_at <= context_.now() - kFreshFor) {
+    read(suspect);
+    return std::nullopt;
+  }
   const v1::PowerMethod& method = *answering[suspect.cuts_tried % answering.size()];
   if (++suspect.cuts_tried % answering.size() == 0) suspect.next_cut = context_.now() + kRestAfterAllFailed;
   record_intent(suspect, method);

@@ -25,6 +25,15 @@ TEST(Fencing, AFrozenHostIsCutOnlyAfterTheWait) {
   EXPECT_THAT(site.grid.cuts_sent, ElementsAre("host-0"));
 }
 
+TEST(Fencing, AHostThatHasGoneOffSinceItWasLastReadIsSentNoCut) {
+  Site site(fleet_of(4), "wait_ms: 20000");
+  site.strike("pause");
+  site.world.run_for(18s);
+  site.grid.turn_off(site.world.hosts[0]);
+  EXPECT_TRUE(site.moves_within(0, 10s));
+  EXPECT_THAT(site.grid.cuts_sent, IsEmpty());
+}
+
 TEST(Fencing, ARackThatIsReadAsOffIsFencedWhateverTheLimit) {
   Site site(fleet_of(12, 3), "max_cuts: 0");
   for (const size_t host : {0, 3, 6, 9}) {
