@@ -86,7 +86,8 @@ def test_a_connection_that_sends_a_message_without_end_is_closed(cluster):
     viewer.ListHosts()
     with dial(cluster.controllers[0], cluster.viewer, "baton-controller", alpn=["h2"]) as connection:
         begin_call(connection, "/baton.v1.Baton/ListHosts")
-        with pytest.raises(OSError):
+        with pytest.raises(OSError) as raised:
             send_within_windows(connection, [b"\0" + (1 << 30).to_bytes(4, "big"), *[bytes(1 << 14)] * 16000])
+    assert not isinstance(raised.value, TimeoutError)
     assert "too many unfinished messages" in (cluster.dir / "controller-0/log").read_text()
     assert viewer.ListHosts().hosts
