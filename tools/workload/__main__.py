@@ -76,12 +76,16 @@ def main():
     os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
     if plan.real_guests and (arguments.share is not None or arguments.merge):
         raise CannotRun("real guests run on one machine only, which has their network")
+    if plan.workload.fence_after_s and (arguments.share is not None or arguments.merge):
+        raise CannotRun("fence_after_s works on one machine only, which has the power switches")
     if arguments.make_certs:
         return share.make_certificates(plan, _programs(), arguments.out)
     if arguments.share is not None:
         return share.launch(plan, _programs(), arguments)
     _clear(arguments.out)
     programs = _programs()
+    if plan.workload.fence_after_s and plan.real_hosts and "BATON_BIN" not in os.environ:
+        subprocess.run([REPOSITORY / "scripts/install", "fencing"])  # If it fails, the run says what is missing.
     if arguments.plain_tcp:
         return plain_tcp.launch(plan, arguments.plain_tcp, programs, arguments.out.resolve())
     # Only now: importing these needs protoc, which the build installs.
