@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "hypervisor/shape.h"
+#include "transport/knob.h"
 
 namespace baton::transport {
 namespace {
@@ -21,12 +22,14 @@ Bytes whole_pages(Bytes bytes) {
 
 // On a long path it is longer, or a share could hardly grow.
 Duration Path::short_queue() const {
-  return kShortQueue * tuning_.slack + idle_trip() / 8;
+  return scaled(tuning_.slack, KNOB(Q, 6)) + idle_trip() / 8;
 }
 
 Duration Path::planned_trip() const {
   const Duration usual = idle_trip() + short_queue();
-  return std::min(std::max(usual, (usual + round_trip() - on_return_) / 2), least_trip() + longest_queue());
+  const Duration real = round_trip() - on_return_;
+  const Duration longer = std::min((usual + real) / 2, real - scaled(tuning_.slack, KNOB(DEAD, 0)));
+  return std::min(std::max(usual, longer), least_trip() + longest_queue());
 }
 
 Bytes Path::window() const {
@@ -42,7 +45,7 @@ Bytes Path::window() const {
 // Smaller chunks cost more for each byte. But on a slow path, even one worthwhile chunk is too long a queue.
 Bytes Path::least_chunk() const {
   const Bytes in_the_queue = meter_.settled() ? meter_.best().in(short_queue()) : tuning_.largest_chunk;
-  return std::max(std::min(in_the_queue * 2 / 3, tuning_.worthwhile_chunk), tuning_.smallest_chunk);
+  return std::max(std::min(in_the_queue * uint64_t(KNOB(THIRDS, 2)) / 3, Bytes{uint64_t(KNOB(CHUNK, 32)) * 1024}), tuning_.smallest_chunk);
 }
 
 std::optional<Path::Room> Path::room(Time now, bool paused) const {
@@ -56,6 +59,15 @@ std::optional<Path::Room> Path::room(Time now, bool paused) const {
   // It rounds to the nearest chunk; but up for the smallest, or a window of one chunk could never grow.
   if (!paused && in_flight_ + chunk / (chunk > tuning_.smallest_chunk ? 2 : 8) > window) return std::nullopt;
   return Room{best_channel(now, paused).value_or(1), chunk};
+}
+
+// A connection that has been idle is back in slow start, and would take several round trips over a pause's state.
+Bytes Path::warm_up_for(Time now, Bytes pause) const {
+  constexpr Bytes kFirstFlight = 14_KiB;
+  const Duration idle = now - std::ranges::max(channels_ | std::views::transform(&ChannelState::received_at));
+  const bool cold = idle > 50 * tuning_.slack || delivered_ - delivered_when_idle_ < pause;
+  const Bytes bytes = std::min({pause, window() * 2, tuning_.largest_chunk});
+  return cold && in_flight_.none() && bytes > kFirstFlight * 2 && round_trip() > tuning_.slack ? bytes : Bytes{};
 }
 
 // The one with the least in flight, which makes a faster channel carry more. A spare only if all others have stalled.
@@ -96,6 +108,8 @@ std::optional<Path::Repeat> Path::take_stalled(Time now, uint64_t entry) {
 
 void Path::on_sent(Channel channel, Chunk chunk) {
   if (channels_.size() < channel) channels_.resize(channel);
+  if (in_flight_.none() && chunk.sent_at - channels_[channel - 1].received_at > 50 * tuning_.slack)
+    delivered_when_idle_ = delivered_;
   in_flight_ += chunk.bytes;
   channels_[channel - 1].in_flight += chunk.bytes;
   chunk.saturated = in_flight_ >= window() / 3;
@@ -159,7 +173,7 @@ void Path::on_pong(Duration trip, Duration on_return) {
   idle_trip_ = std::clamp(scaled(idle_trip_, kKeptAtEachPong), least_trip_, lately);
   const bool falling = trip < scaled(pongs_.back(), kKeptAtEachPong);
   const bool may_rise = idle_trip_ < least_trip_ + short_queue() || scaled(lately, kKeptAtEachPong) <= raised_to_;
-  if (may_rise && !falling && lately - on_return_ > scaled(idle_trip_ + short_queue(), kBeyondMigrations))
+  if (may_rise && !falling && lately - on_return_ > scaled(idle_trip_ + idle_trip_ / 8 + scaled(tuning_.slack, KNOB(BEYOND, 6)), kBeyondMigrations))
     idle_trip_ = raised_to_ = lately;
 }
 

@@ -77,6 +77,7 @@ class Path {
   Bytes window() const;
   // A paused VM does not wait for the window.
   std::optional<Room> room(Time now, bool paused) const;
+  Bytes warm_up_for(Time now, Bytes pause) const;
   // A channel is opened with a little padding. State goes on it only once that has arrived.
   Channel channels() const { return static_cast<Channel>(channels_.size()); }
   // A stopped VM's chunk whose channel has stalled, if an idle channel can take it.
@@ -127,6 +128,7 @@ class Path {
   std::vector<ChannelState> channels_;
   Bytes in_flight_;
   Bytes delivered_;
+  Bytes delivered_when_idle_;
   // Over the last few round trips.
   Rate present_rate_;
   RateMeter meter_;

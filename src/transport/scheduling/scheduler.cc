@@ -2,6 +2,7 @@
 #include "transport/scheduling/scheduler.h"
 
 #include "transport/scheduling/pause_turns.h"
+#include "transport/knob.h"
 
 namespace baton::transport {
 namespace {
@@ -294,6 +295,7 @@ Time Scheduler::pump(Time now, bool controller_listens, Duration lateness) {
   for (const auto& entry : entries_) {
     entry->outflow.watch_reads(now, 2 * tuning_.tick);
     watch_pause(now, *entry);
+    if (KNOB(WARM, 0) != 0) warm_up(now, *entry);
   }
   count_waits(now);
   tend_reservation(now);
@@ -329,6 +331,13 @@ void Scheduler::watch_pause(Time now, Entry& entry) const {
   entry.paused_at = std::min(entry.paused_at, now);
   const Duration expected = ordinary_rate(*entry.route).time_for(demand.pause_size) + entry.route->path.round_trip();
   entry.pause_is_behind = now - entry.paused_at > 2 * expected && entry.outflow.has_bytes_in_flight();
+}
+
+void Scheduler::warm_up(Time now, Entry& entry) {
+  const bool pause_is_near = entry.wants_clear_path(now);
+  if (std::exchange(entry.warmed_up, pause_is_near) || !pause_is_near) return;
+  const Bytes bytes = entry.route->path.warm_up_for(now, entry.outflow.demand().pause_size);
+  if (!bytes.none()) pad(now, entry, 1, bytes);
 }
 
 void Scheduler::review_contention(Time now) {
@@ -487,7 +496,7 @@ size_t Scheduler::usual_routes() const {
   if (!best_path_.known()) return 1;
   const double filled = meter_.rate().bytes_per_s / best_path_.bytes_per_s;
   const Duration queue = kShortQueue * tuning_.slack;
-  const bool too_costly = lateness_ > queue && meter_.rate().in(queue) < tuning_.worthwhile_chunk * 3;
+  const bool too_costly = KNOB(ONE, 0) != 0 || (lateness_ > queue && meter_.rate().in(queue) < tuning_.worthwhile_chunk * 3);
   if (weight() < kWeightOfTheLast || too_costly) return std::max<size_t>(std::lround(filled), 1);
   return std::max(static_cast<size_t>(std::lround(1.5 * filled)), kUsualRoutes);
 }

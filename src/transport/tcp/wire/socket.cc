@@ -12,6 +12,7 @@
 #include <system_error>
 
 #include "transport/tcp/wire/frame.h"
+#include "transport/knob.h"
 
 namespace baton::transport {
 namespace {
@@ -130,7 +131,7 @@ Socket::Socket(Descriptor descriptor, const std::string& congestion_control) : h
   set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(fd, IPPROTO_TCP, kTcpDelackMaxUs, static_cast<int>(to_us(kLongestDelayedAck)));
   // Any limit makes the kernel spread a window over its round trip, so that a burst does not overflow a short queue.
-  set_option(fd, SOL_SOCKET, SO_MAX_PACING_RATE, UINT64_MAX / 2);
+  if (KNOB(PACE, 1) != 0) set_option(fd, SOL_SOCKET, SO_MAX_PACING_RATE, UINT64_MAX / 2);
   handle_.set_congestion_control(congestion_control);
 }
 
