@@ -7,6 +7,7 @@
 
 #include "control/bandwidth/drains_served.h"
 #include "control/hosts/sessions.h"
+#include "transport/knob.h"
 
 namespace baton::control {
 namespace {
@@ -168,7 +169,7 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     if (needs_room) unreserved -= reserved[i].bytes_per_s / std::max(capacity, reserved[i]).bytes_per_s;
     // A host that the network holds back may only be losing to its neighbours, so it keeps its whole share.
     const bool idle = sender.traffic.limit() == cluster::Traffic::IDLE;
-    for_shares.push_back({weight, reserved[i].known() ? Rate{} : idle ? std::min(most, demand) : most});
+    for_shares.push_back({std::pow(weight, KNOB(POW, 1)), reserved[i].known() ? Rate{} : idle ? std::min(most, demand) : most});
     const double under_cap = std::max(weight, kLeastWeightUnderACap);
     for_caps.push_back(reserved[i].known() ? RateClaim{under_cap * kReservedWeightUnderACap, most}
                                            : RateClaim{under_cap, std::min(most, std::max(demand, least_of_cap))});

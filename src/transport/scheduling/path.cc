@@ -56,6 +56,7 @@ std::optional<Path::Room> Path::room(Time now, bool paused) const {
   if (service_.cap.known())
     wanted = std::min(wanted, std::max(service_.cap.in(kMostAheadOfACap), tuning_.smallest_chunk));
   const Bytes chunk = std::min(whole_pages(wanted), tuning_.largest_chunk);
+  if (!paused && now < rests_until_) return std::nullopt;
   // It rounds to the nearest chunk; but up for the smallest, or a window of one chunk could never grow.
   if (!paused && in_flight_ + chunk / (chunk > tuning_.smallest_chunk ? 2 : 8) > window) return std::nullopt;
   return Room{best_channel(now, paused).value_or(1), chunk};
@@ -156,7 +157,17 @@ std::optional<std::vector<Path::Chunk>> Path::on_received(Time now, const peer::
   }
   channel.in_flight -= landed;
   in_flight_ -= landed;
+  if (KNOB(REST, 0) != 0 && in_flight_.none() && timed && !chunks.empty() && !chunks.back().reserved) rest(now, chunks.front().sent_at, landed);
   return chunks;
+}
+
+// A path that is due less than one chunk in each round trip waits between chunks, but only while they meet a queue.
+void Path::rest(Time now, Time sent_at, Bytes landed) {
+  if (!service_.due.known()) return;
+  const Duration took = now - sent_at;
+  const double over = std::min(to_seconds(took) / to_seconds(idle_trip() + short_queue() * 3 / 4), 3.0);
+  const Time until = sent_at + std::min(service_.due.time_for(landed), scaled(took, over));
+  if (until > now + tuning_.slack) rests_until_ = until;
 }
 
 // A round trip that stays longer than migrations can make it is of a longer route, or of other traffic's queue, and

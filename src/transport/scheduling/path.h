@@ -78,6 +78,7 @@ class Path {
   // A paused VM does not wait for the window.
   std::optional<Room> room(Time now, bool paused) const;
   Bytes warm_up_for(Time now, Bytes pause) const;
+  Time rests_until() const { return rests_until_; }
   // A channel is opened with a little padding. State goes on it only once that has arrived.
   Channel channels() const { return static_cast<Channel>(channels_.size()); }
   // A stopped VM's chunk whose channel has stalled, if an idle channel can take it.
@@ -120,6 +121,7 @@ class Path {
   // A ping that waits for longer has met a lost packet or a stopped host, and must not swell the window.
   Duration longest_queue() const { return 200 * tuning_.slack; }
   Bytes least_chunk() const;
+  void rest(Time now, Time sent_at, Bytes landed);
   bool stalled(Time now, const ChannelState& channel) const;
   std::optional<Channel> best_channel(Time now, bool paused) const;
 
@@ -128,6 +130,7 @@ class Path {
   std::vector<ChannelState> channels_;
   Bytes in_flight_;
   Bytes delivered_;
+  Time rests_until_{};
   Bytes delivered_when_idle_;
   // Over the last few round trips.
   Rate present_rate_;

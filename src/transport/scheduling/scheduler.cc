@@ -310,6 +310,7 @@ Time Scheduler::pump(Time now, bool controller_listens, Duration lateness) {
   for (const Claim& claim : chosen) {
     if (claim.urgency == claim.entry->route->urgency) prepare(now, claim, routes);
     serve(now, claim);
+    if (const Time rested = claim.entry->route->path.rests_until(); rested > now) due = std::min(due, rested);
     // Its place can go to another.
     if (!uses_reservation(*claim.entry) && !claim.entry->outflow.has_work(claim.scope)) due = now;
   }
