@@ -318,6 +318,19 @@ TEST_F(PathTest, ANewPathIsNotFloodedAtTheRateOfItsHostsBest) {
   EXPECT_LE(path.window(), 256_KiB);
 }
 
+TEST_F(PathTest, OnlyAnIdlePathIsWarmedUpBeforeAPause) {
+  path.serve({.due = Rate::of(20_MiB, 1s)});
+  pong(2ms);
+  EXPECT_EQ(path.warm_up_for(now, 8_KiB), Bytes{});
+  EXPECT_EQ(path.warm_up_for(now, 100_KiB), 100_KiB);
+  path.on_sent(1, {.bytes = 100_KiB, .sent_at = now});
+  now += 10ms;
+  confirm(1, 1);
+  EXPECT_EQ(path.warm_up_for(now + 10ms, 100_KiB), Bytes{});
+  EXPECT_EQ(path.warm_up_for(now + 1s, 100_KiB), 100_KiB);
+  EXPECT_LT(path.warm_up_for(now + 1s, 100_MiB), 1_MiB);
+}
+
 TEST_F(PathTest, ASpareCarriesNothingUntilAChannelStalls) {
   pong(1ms);
   open_spare();

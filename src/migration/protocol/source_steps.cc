@@ -201,6 +201,7 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
     if (!gate_open) return situation.now < no_pause_before_ ? no_pause_before_ : kNever;
     turn_ = Turn{.number = ++turns_, .asked_at = situation.now};
     demand_.pause_transfer = transfer;
+    demand_.pause_size = situation.left();
     demand_.pause_budget = limits_.pause_budget;
     demand_.clear_path_until = situation.now + host_.tick;
     peer::TurnRequest& request = *actions.to_peer(attempt_).mutable_turn_request();

@@ -26,7 +26,10 @@ Duration Path::short_queue() const {
 
 Duration Path::planned_trip() const {
   const Duration usual = idle_trip() + short_queue();
-  return std::min(std::max(usual, (usual + round_trip() - on_return_) / 2), least_trip() + longest_queue());
+  const Duration real = round_trip() - on_return_;
+  // Windows that grew with migrations' own queue would only lengthen it.
+  const Duration beside_others = std::min((usual + real) / 2, real - kCrowdedQueue * tuning_.slack);
+  return std::min(std::max(usual, beside_others), least_trip() + longest_queue());
 }
 
 Bytes Path::window() const {
@@ -39,10 +42,11 @@ Bytes Path::window() const {
   return std::max({planned, while_no_queue, least_chunk() + service_.extra}) + unanswered;
 }
 
-// Smaller chunks cost more for each byte. But on a slow path, even one worthwhile chunk is too long a queue.
+// Smaller chunks cost more for each byte. But on a slow path, even one whole packet is too long a queue.
 Bytes Path::least_chunk() const {
-  const Bytes in_the_queue = meter_.settled() ? meter_.best().in(short_queue()) : tuning_.largest_chunk;
-  return std::max(std::min(in_the_queue * 2 / 3, tuning_.worthwhile_chunk), tuning_.smallest_chunk);
+  if (!meter_.settled()) return tuning_.worthwhile_chunk;
+  const Bytes in_the_queue = meter_.best().in(kCrowdedQueue * tuning_.slack);
+  return std::clamp(in_the_queue, tuning_.smallest_chunk, std::max(tuning_.worthwhile_chunk, tuning_.whole_packet));
 }
 
 std::optional<Path::Room> Path::room(Time now, bool paused) const {
@@ -56,6 +60,14 @@ std::optional<Path::Room> Path::room(Time now, bool paused) const {
   // It rounds to the nearest chunk; but up for the smallest, or a window of one chunk could never grow.
   if (!paused && in_flight_ + chunk / (chunk > tuning_.smallest_chunk ? 2 : 8) > window) return std::nullopt;
   return Room{best_channel(now, paused).value_or(1), chunk};
+}
+
+// Slow start would take several round trips over a pause's state. It is better gone through while the guest runs.
+Bytes Path::warm_up_for(Time now, Bytes pause) const {
+  constexpr Bytes kFirstFlight = 14_KiB;
+  const Bytes bytes = std::min({pause, window() * 2, tuning_.largest_chunk});
+  const bool is_warm = !is_cold(now) && (!in_flight_.none() || delivered_ - delivered_when_cold_ >= bytes);
+  return is_warm || bytes <= kFirstFlight * 2 || least_trip() < tuning_.slack ? Bytes{} : bytes;
 }
 
 // The one with the least in flight, which makes a faster channel carry more. A spare only if all others have stalled.
@@ -96,6 +108,7 @@ std::optional<Path::Repeat> Path::take_stalled(Time now, uint64_t entry) {
 
 void Path::on_sent(Channel channel, Chunk chunk) {
   if (channels_.size() < channel) channels_.resize(channel);
+  if (is_cold(chunk.sent_at)) delivered_when_cold_ = delivered_;
   in_flight_ += chunk.bytes;
   channels_[channel - 1].in_flight += chunk.bytes;
   chunk.saturated = in_flight_ >= window() / 3;
@@ -127,7 +140,7 @@ std::optional<std::vector<Path::Chunk>> Path::on_received(Time now, const peer::
   for (; channel.received < received.chunks(); ++channel.received) {
     const Chunk& chunk = chunks.emplace_back(std::move(channel.chunks.front()));
     channel.chunks.pop_front();
-    channel.received_at = now;
+    channel.received_at = received_at_ = now;
     landed += chunk.bytes;
     if (!chunk.reserved) meter_.on_delivered(now, chunk.sent_at, chunk.bytes, chunk.saturated);
   }
@@ -159,7 +172,8 @@ void Path::on_pong(Duration trip, Duration on_return) {
   idle_trip_ = std::clamp(scaled(idle_trip_, kKeptAtEachPong), least_trip_, lately);
   const bool falling = trip < scaled(pongs_.back(), kKeptAtEachPong);
   const bool may_rise = idle_trip_ < least_trip_ + short_queue() || scaled(lately, kKeptAtEachPong) <= raised_to_;
-  if (may_rise && !falling && lately - on_return_ > scaled(idle_trip_ + short_queue(), kBeyondMigrations))
+  const Duration crowded = idle_trip_ + short_queue() + (kCrowdedQueue - kShortQueue) * tuning_.slack;
+  if (may_rise && !falling && lately - on_return_ > scaled(crowded, kBeyondMigrations))
     idle_trip_ = raised_to_ = lately;
 }
 

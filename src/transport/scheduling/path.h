@@ -6,7 +6,7 @@
 //   window = rate x trip
 //
 //   rate   What the path is due (see Scheduler::due), but at most twice what it is carrying.
-//   trip   The idle round trip and a short queue. When the real round trip is longer, half of the excess as well.
+//   trip   The idle round trip and a short queue. When the real one is much longer, half of the excess as well.
 //
 // A FIFO queue serves each sender in proportion to what it has in flight. So if the rates that are due add up to the
 // bottleneck's, each path gets its due, and the queue is the short one. If the queue is other traffic's, a path still
@@ -24,7 +24,9 @@
 namespace baton::transport {
 
 // The queue that migrations keep, in slacks. It covers the time that both hosts take to wake.
-constexpr int kShortQueue = 6;
+constexpr int kShortQueue = 4;
+// What it comes to when several hosts each round up to a whole chunk.
+constexpr int kCrowdedQueue = 6;
 
 // The most that a link has carried is only a lower bound on its capacity.
 constexpr Rate with_room_to_grow(Rate most) {
@@ -77,6 +79,8 @@ class Path {
   Bytes window() const;
   // A paused VM does not wait for the window.
   std::optional<Room> room(Time now, bool paused) const;
+  // The padding to send just before a pause of that size, if any.
+  Bytes warm_up_for(Time now, Bytes pause) const;
   // A channel is opened with a little padding. State goes on it only once that has arrived.
   Channel channels() const { return static_cast<Channel>(channels_.size()); }
   // A stopped VM's chunk whose channel has stalled, if an idle channel can take it.
@@ -118,6 +122,8 @@ class Path {
 
   // A ping that waits for longer has met a lost packet or a stopped host, and must not swell the window.
   Duration longest_queue() const { return 200 * tuning_.slack; }
+  // It has been idle for long enough that TCP may have gone back to slow start.
+  bool is_cold(Time now) const { return in_flight_.none() && now - received_at_ > 50 * tuning_.slack; }
   Bytes least_chunk() const;
   bool stalled(Time now, const ChannelState& channel) const;
   std::optional<Channel> best_channel(Time now, bool paused) const;
@@ -127,6 +133,8 @@ class Path {
   std::vector<ChannelState> channels_;
   Bytes in_flight_;
   Bytes delivered_;
+  Bytes delivered_when_cold_;
+  Time received_at_{};
   // Over the last few round trips.
   Rate present_rate_;
   RateMeter meter_;

@@ -26,6 +26,8 @@ constexpr Channel kChannelsWithSpares = 4;
 // is about half of what a thread can.
 constexpr size_t kUsualChannels = 8;
 constexpr Rate kBusyChannel = Rate::of(400_MiB, 1s);
+// A larger window is always paced. A smaller one costs less unpaced, and is so until packets are lost.
+constexpr Bytes kLargestBurst = 384_KiB;
 // In slacks: an idle round trip on which Cubic is too slow to recover from a loss; and the time between a pause's
 // pings.
 constexpr int kLongTrip = 8;
@@ -294,6 +296,7 @@ Time Scheduler::pump(Time now, bool controller_listens, Duration lateness) {
   for (const auto& entry : entries_) {
     entry->outflow.watch_reads(now, 2 * tuning_.tick);
     watch_pause(now, *entry);
+    warm_up(now, *entry);
   }
   count_waits(now);
   tend_reservation(now);
@@ -329,6 +332,16 @@ void Scheduler::watch_pause(Time now, Entry& entry) const {
   entry.paused_at = std::min(entry.paused_at, now);
   const Duration expected = ordinary_rate(*entry.route).time_for(demand.pause_size) + entry.route->path.round_trip();
   entry.pause_is_behind = now - entry.paused_at > 2 * expected && entry.outflow.has_bytes_in_flight();
+}
+
+// Once, as its turn to pause comes near; and never into the way of another pause.
+void Scheduler::warm_up(Time now, Entry& entry) {
+  const bool pause_is_near = entry.wants_clear_path(now);
+  if (std::exchange(entry.warmed_up, pause_is_near) || !pause_is_near || now < entry.route->quiet_until) return;
+  const auto is_paused = [](const auto& other) { return other->outflow.demand().urgency == Urgency::kPaused; };
+  if (now < bulk_allowed_at() || std::ranges::any_of(entries_, is_paused)) return;
+  const Bytes bytes = entry.route->path.warm_up_for(now, entry.outflow.demand().pause_size);
+  if (!bytes.none()) pad(now, entry, 1, bytes);
 }
 
 void Scheduler::review_contention(Time now) {
@@ -481,13 +494,15 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
 }
 
 // Two VMs at once each take twice as long, and get twice as dirty. That costs more than a moment's idling, except to
-// the hosts that will be the last to finish; and even to those, if they lack the processors for smaller chunks. Any
-// host serves as many as it takes to fill its link.
+// the hosts that will be the last to finish; and even to those, if their chunks would be small and they lack
+// processors, or their rack has other hosts to fill the gap. Any host serves as many as it takes to fill its link.
 size_t Scheduler::usual_routes() const {
   if (!best_path_.known()) return 1;
   const double filled = meter_.rate().bytes_per_s / best_path_.bytes_per_s;
-  const Duration queue = kShortQueue * tuning_.slack;
-  const bool too_costly = lateness_ > queue && meter_.rate().in(queue) < tuning_.worthwhile_chunk * 3;
+  const Duration queue = kCrowdedQueue * tuning_.slack;
+  const bool rack_is_the_limit = share().known() && with_room_to_grow(share()) < meter_.best();
+  const bool chunks_are_small = meter_.rate().in(queue) < std::max(tuning_.worthwhile_chunk, tuning_.whole_packet) * 3;
+  const bool too_costly = chunks_are_small && (lateness_ > queue || rack_is_the_limit);
   if (weight() < kWeightOfTheLast || too_costly) return std::max<size_t>(std::lround(filled), 1);
   return std::max(static_cast<size_t>(std::lround(1.5 * filled)), kUsualRoutes);
 }
@@ -557,6 +572,7 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
       {.due = due(now, claim, routes), .cap = paused ? Rate{} : cap_.rate(), .channels = channels, .extra = extra});
   const Duration met = std::chrono::floor<std::chrono::milliseconds>(path.round_trip());
   peers_.set_options(entry.link, {.paused = paused,
+                                  .paced = contention_.lossy() || path.window() > kLargestBurst,
                                   .bold = uses_reservation(entry) || contention_.bold() ||
                                           path.idle_trip() > kLongTrip * tuning_.slack,
                                   .local_queue = contention_.shares_its_link() ? met : Duration{}});

@@ -109,6 +109,7 @@ class Scheduler {
     // See watch_pause.
     Time paused_at = kNever;
     bool pause_is_behind = false;
+    bool warmed_up = false;
 
     // What it will have sent by the end of its round.
     Bytes cost() const { return outflow.sent() + outflow.round_left(); }
@@ -133,6 +134,7 @@ class Scheduler {
   bool uses_reservation(const Entry& entry) const;
   void tend_reservation(Time now);
   void review_contention(Time now);
+  void warm_up(Time now, Entry& entry);
   Time tend_pauses(Time now);
   Time watch_queues(Time now);
   Time ping_every(Time now, const Entry& entry, Duration period);

@@ -29,7 +29,6 @@ void cut_short(std::string& text) {
 }
 
 void enforce_bounds(peer::Frame& frame) {
-  frame.DiscardUnknownFields();
   if (frame.vm().size() > kLargestGreeting.count()) throw ConnectionError("garbled frame: it names no valid VM");
   if (frame.abort().has_failure()) {
     v1::Failure& failure = *frame.mutable_abort()->mutable_failure();
@@ -109,6 +108,9 @@ peer::Frame HeaderDecoder::parse() const {
     throw ConnectionError(fmt::format("garbled frame: its payload is {} bytes, but its header describes {}", payload,
                                       frame.chunk().bytes()));
   }
+  // This costs more than parsing does. Most frames are of kinds that nothing keeps.
+  const bool fleeting = frame.has_chunk() || frame.has_received() || frame.has_loading();
+  if (!fleeting || header_.size() > kHarmlessHeader.count()) frame.DiscardUnknownFields();
   enforce_bounds(frame);
   return frame;
 }

@@ -93,6 +93,11 @@ void SocketHandle::allow_local_queue(Duration queue) const {
   set_option(descriptor(), IPPROTO_TCP, TCP_TX_DELAY, static_cast<int>(to_us(queue / 2)));
 }
 
+// Any limit turns pacing on.
+void SocketHandle::pace() const {
+  set_option(descriptor(), SOL_SOCKET, SO_MAX_PACING_RATE, UINT64_MAX / 2);
+}
+
 Bytes SocketHandle::retransmitted() const {
   const tcp_info info = info_of(descriptor());
   return Bytes{uint64_t{info.tcpi_total_retrans} * info.tcpi_snd_mss};
@@ -129,8 +134,6 @@ Socket::Socket(Descriptor descriptor, const std::string& congestion_control) : h
   const int fd = handle_.descriptor();
   set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(fd, IPPROTO_TCP, kTcpDelackMaxUs, static_cast<int>(to_us(kLongestDelayedAck)));
-  // Any limit makes the kernel spread a window over its round trip, so that a burst does not overflow a short queue.
-  set_option(fd, SOL_SOCKET, SO_MAX_PACING_RATE, UINT64_MAX / 2);
   handle_.set_congestion_control(congestion_control);
 }
 

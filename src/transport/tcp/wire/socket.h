@@ -53,6 +53,8 @@ class SocketHandle {
   // False if the kernel refuses, and the socket then keeps the one that it has.
   bool set_congestion_control(const std::string& name) const;
   void allow_local_queue(Duration queue) const;
+  // From now on the kernel spreads each window over its round trip.
+  void pace() const;
   Bytes retransmitted() const;
   // 0 until it has connected.
   Duration round_trip() const;
