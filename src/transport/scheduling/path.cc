@@ -21,15 +21,12 @@ Bytes whole_pages(Bytes bytes) {
 
 // On a long path it is longer, or a share could hardly grow.
 Duration Path::short_queue() const {
-  return kShortQueue * tuning_.slack + idle_trip() / 8;
+  return kCrowdedQueue * tuning_.slack + idle_trip() / 8;
 }
 
 Duration Path::planned_trip() const {
   const Duration usual = idle_trip() + short_queue();
-  const Duration real = round_trip() - on_return_;
-  // Windows that grew with migrations' own queue would only lengthen it.
-  const Duration beside_others = std::min((usual + real) / 2, real - kCrowdedQueue * tuning_.slack);
-  return std::min(std::max(usual, beside_others), least_trip() + longest_queue());
+  return std::min(std::max(usual, (usual + round_trip() - on_return_) / 2), least_trip() + longest_queue());
 }
 
 Bytes Path::window() const {
@@ -45,7 +42,7 @@ Bytes Path::window() const {
 // Smaller chunks cost more for each byte. But on a slow path, even one whole packet is too long a queue.
 Bytes Path::least_chunk() const {
   if (!meter_.settled()) return tuning_.worthwhile_chunk;
-  const Bytes in_the_queue = meter_.best().in(kCrowdedQueue * tuning_.slack);
+  const Bytes in_the_queue = meter_.best().in(short_queue()) * 2 / 3;
   return std::clamp(in_the_queue, tuning_.smallest_chunk, std::max(tuning_.worthwhile_chunk, tuning_.whole_packet));
 }
 
@@ -172,8 +169,7 @@ void Path::on_pong(Duration trip, Duration on_return) {
   idle_trip_ = std::clamp(scaled(idle_trip_, kKeptAtEachPong), least_trip_, lately);
   const bool falling = trip < scaled(pongs_.back(), kKeptAtEachPong);
   const bool may_rise = idle_trip_ < least_trip_ + short_queue() || scaled(lately, kKeptAtEachPong) <= raised_to_;
-  const Duration crowded = idle_trip_ + short_queue() + (kCrowdedQueue - kShortQueue) * tuning_.slack;
-  if (may_rise && !falling && lately - on_return_ > scaled(crowded, kBeyondMigrations))
+  if (may_rise && !falling && lately - on_return_ > scaled(idle_trip_ + short_queue(), kBeyondMigrations))
     idle_trip_ = raised_to_ = lately;
 }
 

@@ -13,6 +13,8 @@ using Scope = Outflow::Scope;
 // With two destinations at once, one that is busy with another source does not leave this link idle.
 constexpr size_t kUsualRoutes = 2;
 constexpr double kWeightOfTheLast = 0.9;
+// Shares are parts of a rack's peak. Where its uplink is full, what they have beyond its mean only lengthens the queue.
+constexpr double kMeanOverPeak = 0.75;
 // A second attempt fills the link while the first waits for its devices.
 constexpr uint32_t kAttemptsOnARoute = 2;
 // A route that carries less than this share of the best is served beside the usual ones, and so are a few more.
@@ -500,7 +502,7 @@ size_t Scheduler::usual_routes() const {
   if (!best_path_.known()) return 1;
   const double filled = meter_.rate().bytes_per_s / best_path_.bytes_per_s;
   const Duration queue = kCrowdedQueue * tuning_.slack;
-  const bool rack_is_the_limit = share().known() && with_room_to_grow(share()) < meter_.best();
+  const bool rack_is_the_limit = share().known() && share() < meter_.best();
   const bool chunks_are_small = meter_.rate().in(queue) < std::max(tuning_.worthwhile_chunk, tuning_.whole_packet) * 3;
   const bool too_costly = chunks_are_small && (lateness_ > queue || rack_is_the_limit);
   if (weight() < kWeightOfTheLast || too_costly) return std::max<size_t>(std::lround(filled), 1);
@@ -549,7 +551,9 @@ Rate Scheduler::due(Time now, const Claim& claim, size_t routes) const {
   }
   if (now < growing_until_) return {};
   const bool by_share = controller_listens_ && !contention_.behind();
-  const Rate of_host = lower(with_room_to_grow(meter_.best()), by_share ? share() : Rate{});
+  const bool trimmed = share() < meter_.best() && !contention_.shares_its_link() && !gives_way();
+  const Rate of_rack{share().bytes_per_s * (trimmed ? kMeanOverPeak : 1)};
+  const Rate of_host = lower(with_room_to_grow(meter_.best()), by_share ? of_rack : Rate{});
   return lower({of_host.bytes_per_s / static_cast<double>(routes)}, with_room_to_grow(claim.entry->route->share));
 }
 
