@@ -144,8 +144,11 @@ void BandwidthAllocator::tick() {
 void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
   std::vector<Sender*> senders;
   Rate sent;
+  uint64_t least_trip_us = 0;
   for (auto& [host, sender] : rack.senders) {
     senders.push_back(&sender);
+    const uint64_t trip_us = sender.traffic.least_trip_us();
+    if (trip_us != 0 && (least_trip_us == 0 || trip_us < least_trip_us)) least_trip_us = trip_us;
     sent.bytes_per_s += rate_of(sender.traffic.bytes_per_s()).bytes_per_s;
   }
   const Rate rack_cap = local_part_of_cap(name);
@@ -182,6 +185,7 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     if (has_share) allowance.set_share_bytes_per_s(std::max(shares[i], reserved[i]).in(1s).count());
     allowance.set_cap_bytes_per_s(lower(caps[i], own_cap(*senders[i]->host)).in(1s).count());
     allowance.set_rack_reservation(unreserved < kAmpleLeftOver ? rack.reservations : 0);
+    allowance.set_least_trip_us(least_trip_us);
     allowance.set_weight(drain_part(*senders[i]->host).weight);
     if (reserved[i].known()) allowance.set_reservation(senders[i]->traffic.reservation());
     update(*senders[i], allowance);

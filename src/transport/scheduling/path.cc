@@ -21,7 +21,7 @@ Bytes whole_pages(Bytes bytes) {
 
 // On a long path it is longer, or a share could hardly grow.
 Duration Path::short_queue() const {
-  return kCrowdedQueue * tuning_.slack + idle_trip() / 8;
+  return kShortQueue * tuning_.slack + idle_trip() / 8;
 }
 
 Duration Path::planned_trip() const {
@@ -43,7 +43,8 @@ Bytes Path::window() const {
 Bytes Path::least_chunk() const {
   if (!meter_.settled()) return tuning_.worthwhile_chunk;
   const Bytes in_the_queue = meter_.best().in(short_queue()) * 2 / 3;
-  return std::clamp(in_the_queue, tuning_.smallest_chunk, std::max(tuning_.worthwhile_chunk, tuning_.whole_packet));
+  const Bytes cheap = std::max(tuning_.worthwhile_chunk, service_.whole_packets ? tuning_.whole_packet : Bytes{});
+  return std::clamp(in_the_queue, tuning_.smallest_chunk, cheap);
 }
 
 std::optional<Path::Room> Path::room(Time now, bool paused) const {

@@ -6,7 +6,7 @@
 //   window = rate x trip
 //
 //   rate   What the path is due (see Scheduler::due), but at most twice what it is carrying.
-//   trip   The idle round trip and a short queue. When the real one is much longer, half of the excess as well.
+//   trip   The idle round trip and a short queue. When the real round trip is longer, half of the excess as well.
 //
 // A FIFO queue serves each sender in proportion to what it has in flight. So if the rates that are due add up to the
 // bottleneck's, each path gets its due, and the queue is the short one. If the queue is other traffic's, a path still
@@ -24,9 +24,7 @@
 namespace baton::transport {
 
 // The queue that migrations keep, in slacks. It covers the time that both hosts take to wake.
-constexpr int kShortQueue = 4;
-// What it comes to when several hosts each round up to a whole chunk.
-constexpr int kCrowdedQueue = 6;
+constexpr int kShortQueue = 6;
 
 // The most that a link has carried is only a lower bound on its capacity.
 constexpr Rate with_room_to_grow(Rate most) {
@@ -60,6 +58,8 @@ class Path {
     Channel channels = 1;
     // Added to the least window.
     Bytes extra;
+    // Larger chunks save processor time, but take more than their share from tenants.
+    bool whole_packets = false;
   };
 
   // Where the next chunk should go, and how large it may be.
@@ -90,8 +90,8 @@ class Path {
   // Returns the chunks that this covers. Nothing if it counts more than were sent, which is a protocol error.
   std::optional<std::vector<Chunk>> on_received(Time now, const peer::Received& received);
 
-  // A new link's first pings meet other migrations' queues, so it starts from the least that its host has seen.
-  void assume_least_trip(Duration trip) { least_trip_ = trip; }
+  // A new link's first pings meet other migrations' queues, so it starts from the least that its rack has seen.
+  void assume_least_trip(Duration trip) { least_trip_ = std::min(least_trip_, trip); }
   // `on_return` is how much of it was a queue on the way back.
   void on_pong(Duration trip, Duration on_return);
 

@@ -13,8 +13,6 @@ using Scope = Outflow::Scope;
 // With two destinations at once, one that is busy with another source does not leave this link idle.
 constexpr size_t kUsualRoutes = 2;
 constexpr double kWeightOfTheLast = 0.9;
-// Shares are parts of a rack's peak. Where its uplink is full, what they have beyond its mean only lengthens the queue.
-constexpr double kMeanOverPeak = 0.75;
 // A second attempt fills the link while the first waits for its devices.
 constexpr uint32_t kAttemptsOnARoute = 2;
 // A route that carries less than this share of the best is served beside the usual ones, and so are a few more.
@@ -185,6 +183,10 @@ void Scheduler::on_heartbeat(Time now, const cluster::ControllerHeartbeat& heart
   paced_until_ = now + pace().time_for(pace().known() ? owed : Bytes{});
   cap_.set(now, Rate{static_cast<double>(allowance_.cap_bytes_per_s())});
   reservation_.on_granted(allowance_.reservation());
+  // A host that began after its neighbours has never seen the uplink's queue empty, and would add its own on top.
+  if (!rack_is_the_limit() || allowance_.least_trip_us() == 0) return;
+  least_trip_ = std::min(least_trip_, from_us(allowance_.least_trip_us()));
+  for (auto& [link, route] : routes_) route.path.assume_least_trip(least_trip_);
 }
 
 void Scheduler::ping(Time now, LinkId link) {
@@ -242,6 +244,7 @@ cluster::Traffic Scheduler::traffic() const {
   if (traffic.limit() == cluster::Traffic::NETWORK && has_room_) traffic.set_limit(cluster::Traffic::DESTINATIONS);
   traffic.set_competing(contention_.shares_its_link());
   traffic.set_delivered_bytes(traffic_.delivered().count());
+  if (least_trip_ != Duration::max()) traffic.set_least_trip_us(to_us(least_trip_));
   traffic.set_reservation(reservation_.number());
   traffic.set_reserved_bytes_per_s(reservation_.worth().in(1s).count());
   return traffic;
@@ -501,10 +504,9 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
 size_t Scheduler::usual_routes() const {
   if (!best_path_.known()) return 1;
   const double filled = meter_.rate().bytes_per_s / best_path_.bytes_per_s;
-  const Duration queue = kCrowdedQueue * tuning_.slack;
-  const bool rack_is_the_limit = share().known() && share() < meter_.best();
+  const Duration queue = kShortQueue * tuning_.slack;
   const bool chunks_are_small = meter_.rate().in(queue) < std::max(tuning_.worthwhile_chunk, tuning_.whole_packet) * 3;
-  const bool too_costly = chunks_are_small && (lateness_ > queue || rack_is_the_limit);
+  const bool too_costly = chunks_are_small && (lateness_ > queue || rack_is_the_limit());
   if (weight() < kWeightOfTheLast || too_costly) return std::max<size_t>(std::lround(filled), 1);
   return std::max(static_cast<size_t>(std::lround(1.5 * filled)), kUsualRoutes);
 }
@@ -551,9 +553,7 @@ Rate Scheduler::due(Time now, const Claim& claim, size_t routes) const {
   }
   if (now < growing_until_) return {};
   const bool by_share = controller_listens_ && !contention_.behind();
-  const bool trimmed = share() < meter_.best() && !contention_.shares_its_link() && !gives_way();
-  const Rate of_rack{share().bytes_per_s * (trimmed ? kMeanOverPeak : 1)};
-  const Rate of_host = lower(with_room_to_grow(meter_.best()), by_share ? of_rack : Rate{});
+  const Rate of_host = lower(with_room_to_grow(meter_.best()), by_share ? share() : Rate{});
   return lower({of_host.bytes_per_s / static_cast<double>(routes)}, with_room_to_grow(claim.entry->route->share));
 }
 
@@ -572,8 +572,11 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
   const auto channels = static_cast<Channel>(std::min((connections + routes - 1) / routes, most));
   // A connection that is to win a share from tenants must always have chunks waiting.
   const Bytes extra = tuning_.worthwhile_chunk * 4 * ((contention_.connections() - 1) / routes);
-  path.serve(
-      {.due = due(now, claim, routes), .cap = paused ? Rate{} : cap_.rate(), .channels = channels, .extra = extra});
+  path.serve({.due = due(now, claim, routes),
+              .cap = paused ? Rate{} : cap_.rate(),
+              .channels = channels,
+              .extra = extra,
+              .whole_packets = !contention_.shares_its_link()});
   const Duration met = std::chrono::floor<std::chrono::milliseconds>(path.round_trip());
   peers_.set_options(entry.link, {.paused = paused,
                                   .paced = contention_.lossy() || path.window() > kLargestBurst,

@@ -151,6 +151,7 @@ class Scheduler {
   void pad(Time now, Entry& entry, Channel channel, Bytes bytes);
   void send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk);
   Rate share() const { return {static_cast<double>(allowance_.share_bytes_per_s())}; }
+  bool rack_is_the_limit() const { return share().known() && share() < meter_.best(); }
   // Another host of its rack holds a reservation.
   bool gives_way() const {
     return controller_listens_ && allowance_.rack_reservation() != 0 && allowance_.reservation() == 0;
