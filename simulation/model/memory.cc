@@ -63,6 +63,11 @@ Bytes Memory::dirtied() const {
   return kPage * dirty_pages();
 }
 
+Bytes Memory::sample_writes() {
+  const uint64_t before = std::exchange(writes_at_sample_, all_writes());
+  return kPage * static_cast<uint64_t>(std::llround(hot_.touched_by(static_cast<double>(writes_at_sample_ - before))));
+}
+
 void Memory::begin_round() {
   pass_over_rewritten();
   round_writes_ = (hot_left_ > 0 ? round_writes_ : 0) + new_writes();

@@ -35,6 +35,7 @@ class Memory final : public hypervisor::DirtyLog {
 
   Bytes round_left() const override;
   Bytes dirtied() const override;
+  Bytes sample_writes() override;
   void begin_round() override;
   // A chunk's "first page" is the number of pages that were taken before it.
   void take(Bytes most, peer::Chunk& chunk) override;
@@ -58,6 +59,7 @@ class Memory final : public hypervisor::DirtyLog {
   HotSet hot_;
   uint64_t client_writes_ = 0;
   uint64_t writes_at_round_;
+  uint64_t writes_at_sample_ = writes_at_round_;
   // The round: pages that are never written, then hot ones, which are what `round_writes_` writes touched.
   uint64_t cold_left_;
   uint64_t hot_left_;

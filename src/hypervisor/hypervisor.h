@@ -21,6 +21,9 @@ class DirtyLog {
   virtual Bytes round_left() const = 0;
   // What has been written since this round began.
   virtual Bytes dirtied() const = 0;
+  // About how much has been written since the last call, even to pages that were dirty already. It changes no round.
+  // Always 0 if the hypervisor cannot tell.
+  virtual Bytes sample_writes() { return {}; }
   // Adds those writes to the round, and starts noting writes afresh.
   virtual void begin_round() = 0;
   // Moves up to `most` of the round into the chunk's `pages` and `bytes`. A page that has been written again

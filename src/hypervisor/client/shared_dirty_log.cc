@@ -8,6 +8,8 @@ namespace {
 
 // A call deals with about this many words of a bitmap at most: those of 4 GiB, in about 0.2 ms.
 constexpr size_t kWordsACall = 16384;
+// Enough to see a hot set of a hundredth of the memory.
+constexpr size_t kMostSampledWords = 512;
 
 void append(Run run, peer::Chunk& chunk) {
   const int size = chunk.pages_size();
@@ -35,7 +37,9 @@ void drop_first_word(std::deque<Run>& words) {
 SharedDirtyLog::SharedDirtyLog(std::shared_ptr<const SharedLayout> layout)
     : layout_(std::move(layout)),
       populated_{layout_->populated().parts(), layout_->sharing().pages()},
-      round_(layout_->populated().words()) {
+      round_(layout_->populated().words()),
+      stride_(layout_->dirty().words() / kMostSampledWords + 1),
+      sampled_((layout_->dirty().words() + stride_ - 1) / stride_) {
   sweep_on();
 }
 
@@ -44,7 +48,33 @@ Bytes SharedDirtyLog::round_left() const {
 }
 
 Bytes SharedDirtyLog::dirtied() const {
-  return layout_ ? kPage * std::max<int64_t>(layout_->dirty_count(), 0) - kPage * dirty_.pages_left() : Bytes{};
+  if (!layout_) return {};
+  const SharedBitmap dirty = layout_->dirty();
+  uint64_t pages = std::max<int64_t>(layout_->dirty_count(), 0);
+  for (size_t sample = 0; sample < sampled_.size(); ++sample) {
+    if (sampled_[sample] != 0) pages += std::popcount(sampled_[sample] & ~dirty.word(sample * stride_));
+  }
+  return kPage * pages - kPage * dirty_.pages_left();
+}
+
+Bytes SharedDirtyLog::sample_writes() {
+  if (!layout_) return {};
+  const SharedBitmap dirty = layout_->dirty();
+  // The words that a sweep has yet to reach belong to this round, which may be the last.
+  const size_t swept = (dirty.parts() - dirty_.parts_left) * (SharedBitmap::kPartBits / kWordBits);
+  uint64_t cleared = 0;
+  for (size_t sample = 0; sample < sampled_.size() && sample * stride_ < swept; ++sample) {
+    const uint64_t pages = dirty.take_word(sample * stride_);
+    sampled_[sample] |= pages;
+    cleared += std::popcount(pages);
+  }
+  layout_->dirty_count() -= static_cast<int64_t>(cleared);
+  return kPage * (cleared + std::exchange(taken_unsampled_, 0)) * stride_;
+}
+
+// Since this round began.
+uint64_t SharedDirtyLog::written(size_t index) const {
+  return layout_->dirty().word(index) | (index % stride_ == 0 ? sampled_[index / stride_] : 0);
 }
 
 void SharedDirtyLog::begin_round() {
@@ -56,7 +86,13 @@ void SharedDirtyLog::begin_round() {
   }
   dirty_ = {layout_->dirty().parts(), static_cast<uint64_t>(std::max<int64_t>(layout_->dirty_count(), 0))};
   first_pass_ = true;
+  const SharedBitmap dirty = layout_->dirty();
+  for (size_t sample = 0; sample < sampled_.size(); ++sample)
+    taken_unsampled_ += std::popcount(dirty.word(sample * stride_));
   sweep_on();
+  for (size_t sample = 0; sample < sampled_.size(); ++sample) {
+    if (const uint64_t pages = std::exchange(sampled_[sample], 0); pages != 0) add(sample * stride_, pages);
+  }
 }
 
 // A page that is written before the sweep reaches it goes in this round instead of the next, which does as well.
@@ -112,7 +148,7 @@ void SharedDirtyLog::take(Bytes most, peer::Chunk& chunk) {
 uint64_t SharedDirtyLog::take_from_word(uint64_t most_pages, bool choosy, peer::Chunk& chunk) {
   const size_t index = to_visit_.front().first;
   uint64_t& word = round_[index];
-  const uint64_t written_again = choosy ? layout_->dirty().word(index) : 0;
+  const uint64_t written_again = choosy ? written(index) : 0;
   pages_left_ -= std::popcount(word & written_again);
   word &= ~written_again;
   if (word == 0 || (first_pass_ && written_again != 0)) {

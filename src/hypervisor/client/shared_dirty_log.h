@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <memory>
+#include <vector>
 
 #include "hypervisor/hypervisor.h"
 #include "hypervisor/ipc/shared_layout.h"
@@ -21,6 +22,7 @@ class SharedDirtyLog final : public DirtyLog {
 
   Bytes round_left() const override;
   Bytes dirtied() const override;
+  Bytes sample_writes() override;
   void begin_round() override;
   void take(Bytes most, peer::Chunk& chunk) override;
 
@@ -39,6 +41,7 @@ class SharedDirtyLog final : public DirtyLog {
   bool sweeping() const { return populated_.parts_left + dirty_.parts_left > 0; }
   void sweep_on();
   void add(size_t index, uint64_t pages);
+  uint64_t written(size_t index) const;
   uint64_t take_from_word(uint64_t most_pages, bool choosy, peer::Chunk& chunk);
 
   std::shared_ptr<const SharedLayout> layout_;
@@ -52,6 +55,13 @@ class SharedDirtyLog final : public DirtyLog {
   // are the likeliest to be written next.
   std::deque<Run> second_pass_;
   bool first_pass_ = true;
+
+  // A bit that is set shows no further write. So sampling clears every `stride_`th word of the dirty bitmap, and keeps
+  // its bits here until the next round.
+  size_t stride_ = 1;
+  std::vector<uint64_t> sampled_;
+  // What rounds have taken from those words since the last sample.
+  uint64_t taken_unsampled_ = 0;
 };
 
 }  // namespace baton::hypervisor

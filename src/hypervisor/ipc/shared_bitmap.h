@@ -65,6 +65,8 @@ class SharedBitmap {
 
   size_t words() const { return words_.size(); }
   uint64_t word(size_t index) const { return std::atomic_ref(words_[index]).load(); }
+  // Clears it, and returns what it held.
+  uint64_t take_word(size_t index) const { return take(words_[index]); }
 
   // Returns how many of the bits were clear.
   uint64_t set(Run run) const {

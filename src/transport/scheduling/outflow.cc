@@ -210,6 +210,13 @@ bool Outflow::round_sent() const {
   return round_ > 0 && memory_.round_left().none() && std::ranges::all_of(streams_, done);
 }
 
+void Outflow::sample_writes(Time now, Duration every) {
+  if (!sampled_at_) sampled_at_ = now;
+  if (now - *sampled_at_ < every || demand_.urgency == migration::Urgency::kPaused) return;
+  writes_.bytes += memory_.sample_writes();
+  writes_.watched += now - *std::exchange(sampled_at_, now);
+}
+
 void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
   flow.round = round_;
   flow.round_sent = round_sent();
@@ -223,6 +230,8 @@ void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
     dirtied_at_ = now;
   }
   flow.memory_left = memory_.round_left() + dirtied_;
+  sample_writes(now, 2 * tick);
+  flow.writes = writes_;
   flow.sent = sent_;
   flow.memory_chunks = memory_chunks_;
 }

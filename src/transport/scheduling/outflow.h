@@ -94,6 +94,7 @@ class Outflow {
   bool wants_read(const Stream& stream, Scope scope) const;
   uint64_t sendable(const Stream& stream, Scope scope) const;
   bool round_sent() const;
+  void sample_writes(Time now, Duration every);
 
   hypervisor::DirtyLog& memory_;
   std::vector<Stream> streams_;
@@ -120,6 +121,8 @@ class Outflow {
   uint64_t memory_in_flight_ = 0;
   Bytes dirtied_;
   Time dirtied_at_{};
+  migration::Flow::Writes writes_;
+  std::optional<Time> sampled_at_;
 };
 
 }  // namespace baton::transport
