@@ -10,6 +10,8 @@ constexpr Duration kAllowance = 600ms;
 // Fewer than this are not yet a pattern.
 constexpr uint32_t kRegrowthsInAStorm = 3;
 constexpr double kNearlyStopped = 0.1;
+// A little comes by chance even in a storm that never lets up, and is too little to work old batches off in.
+constexpr double kAmpleReadyFraction = 0.45;
 
 double slowest_speed(const Situation& situation) {
   return 1 - situation.limits.max_throttle_percent / 100.0;
@@ -22,15 +24,9 @@ bool is_affordable(const Situation& situation, Duration guest_lost) {
 
 }  // namespace
 
-Calming::Census Calming::Census::of(const Situation& situation) {
-  Census census{situation.now};
-  for (const DeviceWatch::Device& device : situation.devices.all()) census.regrowths.push_back(device.regrowths);
-  return census;
-}
-
 uint32_t Calming::advance(const Situation& situation, bool in_gap, bool rest_is_sent, Duration guest_lost,
                           Actions& actions) {
-  room_.observe(situation);
+  lately_.observe(situation.now, situation.devices);
   if (stage_ == Stage::kWatching) {
     watch(situation, in_gap, rest_is_sent, guest_lost, actions);
   } else if (stage_ == Stage::kTrying && !is_affordable(situation, guest_lost)) {
@@ -44,27 +40,18 @@ uint32_t Calming::advance(const Situation& situation, bool in_gap, bool rest_is_
 
 void Calming::watch(const Situation& situation, bool in_gap, bool rest_is_sent, Duration guest_lost, Actions& actions) {
   const DeviceWatch& devices = situation.devices;
-  if (first_.at == Time{} || in_gap) {
-    // Most VMs never regrow, and a census of them is not worth taking.
-    if (first_.at == Time{} || regrowths_at_first_ != devices.regrowths()) first_ = Census::of(situation);
-    first_.at = situation.now;
-    longest_lull_ = {};
-    regrowths_at_first_ = devices.regrowths();
-  }
-  regrowths_in_storm_ = devices.regrowths() - regrowths_at_first_;
+  in_gap ? burst_.restart(situation.now, devices) : burst_.observe(situation.now, devices);
   // A device that waits for the link is not read, so its regrowths go unseen.
-  if (regrowths_in_storm_ == 0 || !rest_is_sent) room_ = Room(situation.now);
-  if (regrowths_in_storm_ > 0) longest_lull_ = std::max(longest_lull_, situation.now - devices.last_regrowth_at());
-  if (regrowths_in_storm_ < kRegrowthsInAStorm) return;
-  last_ = Census::of(situation);
+  if (burst_.count() == 0 || !rest_is_sent) lately_.restart(situation.now, devices);
+  if (burst_.count() < kRegrowthsInAStorm) return;
 
   const std::optional<Duration> wait = devices.expected_wait(situation.now);
-  const bool goes_on = situation.now - devices.last_regrowth_at() <= interval() / 2;
+  const bool goes_on = burst_.lull() <= interval() / 2;
   if (!wait || !goes_on || !rest_is_sent || promising() || !could_help(situation)) return;
-  const bool lasting = last_.at - first_.at >= std::max(2 * cycle(), situation.limits.deadline / 16);
+  const bool lasting = burst_.length() >= std::max(2 * burst_.cycle(), situation.limits.deadline / 16);
   if (time_is_short(situation, *wait)) {
     stage_ = Stage::kThrottling;
-    room_ = Room(situation.now);
+    lately_.restart(situation.now, devices);
     actions.note("calming_began");
   } else if (!tried_ && lasting && situation.fits() && is_affordable(situation, guest_lost + kAllowance / 10)) {
     tried_ = true;
@@ -73,24 +60,19 @@ void Calming::watch(const Situation& situation, bool in_gap, bool rest_is_sent, 
   }
 }
 
-Duration Calming::interval() const {
-  return regrowths_in_storm_ < kRegrowthsInAStorm ? Duration{} : (last_.at - first_.at) / regrowths_in_storm_;
+bool Calming::promising() const {
+  return lately_.ready_fraction() >= kAmpleReadyFraction;
 }
 
-Duration Calming::cycle() const {
-  std::optional<uint32_t> fewest;
-  for (size_t device = 0; device < last_.regrowths.size(); ++device) {
-    const uint32_t count = last_.regrowths[device] - first_.regrowths[device];
-    if (count >= 2) fewest = std::min(count, fewest.value_or(count));
-  }
-  return (last_.at - first_.at) / fewest.value_or(1);
+Duration Calming::interval() const {
+  return burst_.count() < kRegrowthsInAStorm ? Duration{} : burst_.interval();
 }
 
 // A mild throttle that cannot stretch any lull to the length of a load would only put off the storm's end.
 bool Calming::could_help(const Situation& situation) const {
   const double speed = slowest_speed(situation);
   if (speed < kNearlyStopped) return true;
-  const Duration stretched = scaled(std::max(longest_lull_, interval()), 1.25 / speed);
+  const Duration stretched = scaled(std::max(burst_.longest_lull(), interval()), 1.25 / speed);
   return speed < 1 && std::ranges::any_of(situation.devices.all(), [&](const DeviceWatch::Device& device) {
            return device.regrowths > 0 && device.whole_load_time <= stretched;
          });
@@ -99,7 +81,7 @@ bool Calming::could_help(const Situation& situation) const {
 // A gap that the throttle opens comes once in a cycle, which the throttle may stretch.
 Duration Calming::time_to_judge(const Situation& situation) const {
   const double speed = slowest_speed(situation);
-  const Duration cycles = scaled(cycle(), speed < kNearlyStopped ? 1.5 : 1.5 / speed);
+  const Duration cycles = scaled(burst_.cycle(), speed < kNearlyStopped ? 1.5 : 1.5 / speed);
   return std::min(std::max(cycles, 4 * interval()), situation.limits.deadline / (speed < kNearlyStopped ? 8 : 5));
 }
 
@@ -112,13 +94,12 @@ bool Calming::time_is_short(const Situation& situation, Duration wait) const {
 // The milder the throttle, the longer it takes to tell its effect from chance.
 bool Calming::has_no_effect(const Situation& situation) const {
   const double speed = slowest_speed(situation);
-  const Duration elapsed = situation.now - last_.at;
-  if (scaled(elapsed, (1 - speed) * (1 - speed)) < std::max(cycle(), 4 * interval())) return false;
-  const double share_of_storm = to_seconds(elapsed) / to_seconds(last_.at - first_.at);
-  for (size_t device = 0; device < last_.regrowths.size(); ++device) {
-    const double expected = (last_.regrowths[device] - first_.regrowths[device]) * share_of_storm;
-    const uint32_t seen = situation.devices.all()[device].regrowths - last_.regrowths[device];
-    if (seen < expected * (1 + speed) / 2) return false;
+  const Duration elapsed = lately_.length();
+  if (scaled(elapsed, (1 - speed) * (1 - speed)) < std::max(burst_.cycle(), 4 * interval())) return false;
+  const double share_of_storm = to_seconds(elapsed) / to_seconds(burst_.length());
+  for (size_t device = 0; device < situation.devices.all().size(); ++device) {
+    const double expected = burst_.count(device) * share_of_storm;
+    if (lately_.count(device) < expected * (1 + speed) / 2) return false;
   }
   return true;
 }

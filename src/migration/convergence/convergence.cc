@@ -62,7 +62,7 @@ bool Convergence::advance(const Situation& situation, bool armed, bool may_pause
   const bool heavy = situation.flow.round_sent &&
                      (situation.is_heavy(rounds_.irreducible(situation)) || queues_are_in_the_way(situation));
   // What is left is lightest just after a round. Giving its reservation up then could lose it for good.
-  const bool for_pause = may_pause && (heavy || situation.flow.has_reservation);
+  const bool for_pause = may_pause && (heavy || situation.flow.has_reservation) && !rounds_.awaits_quiet_phase();
   const Reserver::Need need{.for_rounds = rounds_.wants_reservation(situation),
                             .for_pause = for_pause,
                             .sending = rounds_.sending(),
@@ -141,7 +141,7 @@ void Convergence::watch_for_livelock(const Situation& situation, Demand& demand,
   constexpr Duration kWorthAWord = 20s;
   constexpr Duration kTimeToJudge = 1min;
   const Duration patience = std::max(kWorthAWord, 3 * situation.devices.longest_regrowth_load());
-  const bool devices = detector_.churning() && gaps_.time_without(situation.now) >= patience && !calming_.promising();
+  const bool devices = detector_.churning() && gaps_.time_without() >= patience && !calming_.promising();
   const bool guest = rounds_.link_is_no_remedy() && !situation.fits();
   const bool likely = detector_.stagnant() >= kWorthAWord && (devices || guest);
   if (!std::exchange(livelock_is_likely_, likely) && likely) {

@@ -173,6 +173,9 @@ std::string Convergence::obstacle(const Situation& situation) const {
     return fmt::format("it is probably livelocked, with no progress for {}: {}", to_string(detector_.stagnant()),
                        explain_stall(situation).failure().detail());
   }
+  if (rounds_.awaits_quiet_phase()) {
+    return fmt::format("the guest writes faster than the link carries; waiting for it to rest, with {} left", left);
+  }
   if (is_starved(situation)) return describe_starvation(situation);
   if (situation.flow.held_back) {
     return fmt::format("waiting for its share of the link, with {} left", left);

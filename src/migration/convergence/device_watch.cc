@@ -72,7 +72,7 @@ void DeviceWatch::on_status(Time now, const vm::DeviceStatus& status) {
     device.declared = true;
     ++device.regrowths;
     ++regrowths_;
-    device.last_regrowth_at = last_regrowth_at_ = now;
+    device.last_regrowth_at = now;
   }
   device.believable = is_believable(status);
   if (!device.believable) return;

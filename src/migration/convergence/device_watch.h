@@ -97,7 +97,6 @@ class DeviceWatch {
   Duration lead(Time now) const;
 
   uint32_t regrowths() const { return regrowths_; }
-  Time last_regrowth_at() const { return last_regrowth_at_; }
 
  private:
   template <typename Predicate>
@@ -111,7 +110,6 @@ class DeviceWatch {
   Duration resume_time_;
   Duration time_to_reach_{};
   uint32_t regrowths_ = 0;
-  Time last_regrowth_at_{};
 };
 
 // For people: "device 3", "devices 3, 7 and 9".

@@ -1,5 +1,5 @@
 // The steps against a guest that outwrites its share, in order: a reservation, which is the whole bottleneck;
-// then throttling, once rounds have failed with nobody else in the way.
+// waiting for a quiet phase; then throttling, once rounds have failed with nobody else in the way.
 #include "migration/convergence/rounds.h"
 
 namespace baton::migration {
@@ -15,15 +15,17 @@ constexpr uint32_t kFailuresBeforeThrottling = 2;
 constexpr double kFailingYield = 0.85;
 constexpr uint32_t kNearMissesBeforeAimingLower = 8;
 
-bool few_rounds_remain(const Situation& situation, Duration until) {
-  return until - situation.age < 10 * situation.time_to_send(situation.copyable());
-}
-
 }  // namespace
 
 bool Rounds::advance(const Situation& situation, Demand& demand, Actions& actions) {
   throttle_ = std::min(throttle_, situation.limits.max_throttle_percent);
   if (!situation.flow.has_reservation) unreserved_at_ = situation.now;
+  phases_.observe(situation, throttle_ > 0);
+  awaits_quiet_phase_ = phases_.worth_waiting(situation);
+  if (throttle_ == 0 && phases_.guest_rests(situation)) {
+    rest_until_ = {};
+    grants_at_failure_.reset();
+  }
   // A round is over once the devices have loaded it. Until then another would only queue behind it, as would a pause.
   const bool loading = situation.devices.time_to_load_backlog() > situation.brief_load();
   const bool landed = situation.flow.round == demand.round && situation.flow.round_landed && !loading;
@@ -69,7 +71,7 @@ void Rounds::watch_round(const Situation& situation, Actions& actions) {
   }
   // With time for only a few rounds, there is none to make sure that nobody else is in the way.
   const bool losing = situation.flow.reservation_measured && sent >= round_->size / 4 && gained < sent / 8;
-  if (losing && throttle_ == 0 && !situation.fits() && few_rounds_remain(situation, situation.limits.deadline)) {
+  if (losing && throttle_ == 0 && !situation.fits() && situation.few_rounds_remain(situation.limits.deadline)) {
     escalate(situation, actions);
   }
 }
@@ -92,7 +94,7 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   outwritten_ |= yield >= 0.75 && situation.is_heavy(left_after_round_);
   // Until the guest has been given the whole link, nothing says that its rounds cannot shrink.
   shrinking_ = yield < 0.75 || (needs_whole_link(situation) && !round.had_reservation);
-  if (small_enough(situation)) return;
+  if (small_enough(situation) || awaits_quiet_phase_) return;
   // More of the link is no use if the destination's devices are what is too slow.
   if (situation.load_is_the_limit()) {
     if (situation.devices.time_to_load_dirty() <= scaled(round.load, kFailingYield)) return;
@@ -162,7 +164,7 @@ bool Rounds::small_enough(const Situation& situation) const {
 bool Rounds::wants_round(const Situation& situation) const {
   // What is sent long before the answers come, or for a pause that cannot fit, only gets dirty again.
   if (!situation.answers_are_near() || !situation.could_fit()) return false;
-  if (situation.copyable().none() || situation.now < rest_until_) return false;
+  if (situation.copyable().none() || situation.now < rest_until_ || awaits_quiet_phase_) return false;
   if (!small_enough(situation)) return true;
   if (gaps_are_short_ && situation.devices.waiting().empty()) return false;
 
@@ -183,7 +185,7 @@ void Rounds::begin_round(const Situation& situation, Demand& demand, Actions& ac
     // A path that never sounds free must not put throttling off for good.
     const bool alone = situation.flow.reservations_granted > *before || situation.age >= situation.limits.deadline / 3;
     // If throttling is not going to help, that must be known by half time.
-    if (alone) failures_alone_ += few_rounds_remain(situation, situation.half_time()) ? kFailuresBeforeThrottling : 1;
+    if (alone) failures_alone_ += situation.few_rounds_remain(situation.half_time()) ? kFailuresBeforeThrottling : 1;
     if (alone && link_is_no_remedy()) escalate(situation, actions);
   }
   round_ = Round{situation.now, situation.copyable(), situation.flow.sent, situation.flow.has_reservation,

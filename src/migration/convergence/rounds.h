@@ -3,7 +3,7 @@
 #pragma once
 
 #include "migration/actions.h"
-#include "migration/convergence/situation.h"
+#include "migration/convergence/phases.h"
 
 namespace baton::migration {
 
@@ -26,6 +26,7 @@ class Rounds {
   // How long the VM's process has kept a query waiting.
   Duration query_wait(Time now) const { return measuring_ ? now - queried_at_ : Duration{}; }
   bool sending() const { return round_.has_value(); }
+  bool awaits_quiet_phase() const { return awaits_quiet_phase_ && !sending(); }
   // What is left that more rounds will not remove.
   Bytes irreducible(const Situation& situation) const;
 
@@ -76,6 +77,8 @@ class Rounds {
   Time queried_at_{};
   Time measured_at_{};
 
+  Phases phases_;
+  bool awaits_quiet_phase_ = false;
   bool outwritten_ = false;
   bool just_failed_ = false;
   // Flow::reservations_granted when a round last failed with a reservation, until the next round.

@@ -55,6 +55,7 @@ struct Situation {
   bool load_is_the_limit() const {
     return devices.time_to_load_dirty() > std::max(time_to_send(copyable()), brief_load());
   }
+  bool few_rounds_remain(Duration until_age) const { return until_age - age < 10 * time_to_send(copyable()); }
   // A load that is too small a part of the budget to wait for.
   Duration brief_load() const { return limits.pause_budget / 30; }
 

@@ -4,6 +4,7 @@
 // needs: not while it waits for the link, and not while a device loads for the first time.
 #pragma once
 
+#include "migration/convergence/regrowth_meter.h"
 #include "migration/convergence/situation.h"
 
 namespace baton::migration {
@@ -21,16 +22,10 @@ class StallDetector {
   bool churning() const;
 
  private:
-  void count_regrowths(uint32_t regrowths, Duration elapsed);
-
-  Time observed_at_{};
   std::optional<Duration> lowest_;
   Duration stagnant_{};
-
-  uint32_t regrowths_ = 0;
+  RegrowthMeter regrowths_;
   uint32_t regrowths_at_lowest_ = 0;
-  Duration lull_{};
-  Duration longest_lull_{};
 };
 
 }  // namespace baton::migration
