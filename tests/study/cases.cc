@@ -15,7 +15,10 @@ constexpr int kMostLoads = 1500;
 
 class Drawing {
  public:
-  explicit Drawing(uint64_t seed) : random_(~seed), deadline_(random_.spread(20s, 20min)), alone_{.seed = seed} {
+  Drawing(uint64_t seed, Suite suite)
+      : random_(~seed),
+        deadline_(suite == Suite::kLongDeadlines ? random_.spread(20min, 100min) : random_.spread(20s, 20min)),
+        alone_{.seed = seed} {
     alone_.link.bytes_per_s =
         random_.spread(20 * kMbit, std::min(2500 * kMbit, kMostCarried.real() / to_seconds(deadline_)));
     alone_.network = {.delay = random_.spread(20us, random_.chance(0.2) ? 5ms : 300us),
@@ -88,6 +91,20 @@ class Drawing {
     writer();
     alone_.spec.mutable_behaviour()->set_dirty_bytes_per_s(alone_.link.bytes_per_s * random_.spread(0.05, 3.0));
     quiet_window();
+  }
+
+  void phases() {
+    const Duration budget = from_ms(alone_.settings.pause_budget_ms());
+    const Duration to_send = random_.spread(budget, std::max(2 * budget, deadline_ / 200));
+    const Duration busy = scaled(to_send, random_.spread(1.0, 20.0));
+    const Duration period = busy + scaled(to_send, random_.spread(2.5, 20.0));
+    v1::GuestBehaviour& guest = *alone_.spec.mutable_behaviour();
+    guest.set_hot_fraction(random_.spread(0.05, 0.5));
+    guest.set_period_ms(in_ms(period));
+    guest.set_busy_share(in_ms(busy) / in_ms(period));
+    guest.set_dirty_bytes_per_s(alone_.link.bytes_per_s * random_.spread(1.5, 30.0) * guest.busy_share());
+    alone_.spec.set_memory_bytes(static_cast<uint64_t>(alone_.link.in(to_send).real() / guest.hot_fraction()));
+    if (random_.chance(0.5)) add_devices().mutable_behaviour()->clear_dirty_bytes_per_s();
   }
 
   void large_final_state() {
@@ -204,9 +221,10 @@ constexpr std::array kFamilies = {
 
 }  // namespace
 
-Case draw_case(uint64_t seed) {
-  const Family& family = kFamilies.at(seed % kFamilies.size());
-  Drawing drawing(seed);
+Case draw_case(uint64_t seed, Suite suite) {
+  const Family family =
+      suite == Suite::kPhases ? Family{"phases", &Drawing::phases} : kFamilies.at(seed % kFamilies.size());
+  Drawing drawing(seed, suite);
   (drawing.*family.draw)();
   return {family.name, drawing.finish()};
 }

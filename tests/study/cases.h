@@ -11,6 +11,14 @@ struct Case {
   simulator::Alone alone;
 };
 
-Case draw_case(uint64_t seed);
+enum class Suite {
+  kUsual,
+  // The same families, with deadlines of 20 to 100 minutes.
+  kLongDeadlines,
+  // Guests that outwrite the link, and then rest for long enough to move.
+  kPhases,
+};
+
+Case draw_case(uint64_t seed, Suite suite = Suite::kUsual);
 
 }  // namespace baton::study

@@ -20,7 +20,10 @@ double nonzero_bytes(const v1::VmSpec& spec) {
 
 // Memory and bulk device state that the guest keeps rewriting, taken as one set that is written evenly.
 struct HotState {
-  explicit HotState(const v1::VmSpec& spec) : written_a_second(spec.behaviour().dirty_bytes_per_s()) {
+  explicit HotState(const v1::VmSpec& spec)
+      : written_a_second(spec.behaviour().dirty_bytes_per_s()),
+        period_s(spec.behaviour().period_ms() / 1000),
+        quiet_s(period_s * (1 - spec.behaviour().busy_share())) {
     if (written_a_second > 0) size = Bytes{spec.memory_bytes()}.real() * spec.behaviour().hot_fraction();
     for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) {
       if (group->behaviour().dirty_bytes_per_s() == 0) continue;
@@ -32,6 +35,8 @@ struct HotState {
   // From all dirty, x' = writing (1 - x / size) - link, which tends to size (1 - link / writing).
   std::optional<Duration> time_to_shrink_to(double goal, double link, double guest_speed) const {
     if (size <= goal) return Duration::zero();
+    // At worst it has just missed a quiet phase.
+    if (guest_speed == 1 && size - goal <= link * quiet_s) return from_seconds(period_s);
     const double writing = written_a_second * guest_speed;
     const double limit = size * (1 - link / writing);
     if (limit >= goal) return std::nullopt;
@@ -40,6 +45,8 @@ struct HotState {
 
   double size = 0;
   double written_a_second;
+  double period_s;
+  double quiet_s;
 };
 
 class Ideal {

@@ -9,9 +9,9 @@
 namespace baton::study {
 namespace {
 
-int replay(uint64_t seed, bool messages) {
-  const Outcome outcome = run_case(seed, {.out = &std::cout, .messages = messages});
-  const simulator::Alone alone = draw_case(seed).alone;
+int replay(uint64_t seed, Suite suite, bool messages) {
+  const Outcome outcome = run_case(seed, suite, {.out = &std::cout, .messages = messages});
+  const simulator::Alone alone = draw_case(seed, suite).alone;
   fmt::print("link {}, delay {}, {} neighbours; {}\n{}\n", to_string(alone.link), to_string(alone.network.delay),
              alone.neighbours.size(), alone.settings.ShortDebugString(), alone.spec.ShortDebugString());
   for (const double speed : {1.0, 1 - alone.settings.max_throttle_percent() / 100.0}) {
@@ -53,9 +53,14 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", plan.first_seed, "Seeds count up from this");
   app.add_option("--threads", plan.threads, "The result does not depend on it");
   app.add_flag("--only-legacy", plan.only_legacy, "Run only the cases that have a legacy destination");
+  using baton::study::Suite;
+  const std::map<std::string, Suite> suites{
+      {"usual", Suite::kUsual}, {"long-deadlines", Suite::kLongDeadlines}, {"phases", Suite::kPhases}};
+  app.add_option("--suite", plan.suite, "Which schedules the seeds stand for")
+      ->transform(CLI::CheckedTransformer(suites));
   auto* replay = app.add_option("--replay", seed, "Run this one seed, and print what happens");
   app.add_flag("--messages", messages, "Print every message too")->needs(replay);
   CLI11_PARSE(app, argc, argv);
 
-  return seed ? baton::study::replay(*seed, messages) : baton::study::run(plan);
+  return seed ? baton::study::replay(*seed, plan.suite, messages) : baton::study::run(plan);
 }

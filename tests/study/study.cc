@@ -81,8 +81,8 @@ std::string Outcome::describe() const {
                      result.violation.value_or(failure.detail()));
 }
 
-Outcome run_case(uint64_t seed, simulator::Tracing tracing) {
-  auto [family, alone] = draw_case(seed);
+Outcome run_case(uint64_t seed, Suite suite, simulator::Tracing tracing) {
+  auto [family, alone] = draw_case(seed, suite);
   const Truth truth = truth_of(alone);
   // The oracle's ideal service may throttle for as long as it likes. Any other case has the usual allowance.
   if (truth == Truth::kConvergesThrottled) alone.settings.set_max_guest_loss_ms(alone.settings.deadline_ms());
@@ -91,14 +91,14 @@ Outcome run_case(uint64_t seed, simulator::Tracing tracing) {
 
 Study::Study(const Plan& plan) {
   for (uint64_t seed = plan.first_seed; outcomes_.size() < plan.cases; ++seed) {
-    if (plan.only_legacy && draw_case(seed).alone.destination != v1::PROTOCOL_LEGACY) continue;
+    if (plan.only_legacy && draw_case(seed, plan.suite).alone.destination != v1::PROTOCOL_LEGACY) continue;
     outcomes_.push_back({.seed = seed});
   }
   std::atomic<size_t> next = 0;
   std::vector<std::jthread> threads;
   while (threads.size() < std::max(plan.threads, 1U)) {
     threads.emplace_back([&] {
-      for (size_t i = next++; i < outcomes_.size(); i = next++) outcomes_[i] = run_case(outcomes_[i].seed);
+      for (size_t i = next++; i < outcomes_.size(); i = next++) outcomes_[i] = run_case(outcomes_[i].seed, plan.suite);
     });
   }
 }
@@ -142,20 +142,24 @@ std::string Study::by_truth() const {
     groups[{outcome.truth, end}].push_back(&outcome);
   }
   std::string table =
-      "| Truth | Outcome | Cases | Median share of deadline | By half | Mean attempts | Most undone pauses |\n"
-      "| --- | --- | --- | --- | --- | --- | --- |\n";
+      "| Truth | Outcome | Cases | Median share of deadline | By half | Mean attempts | Most undone pauses | Slowed "
+      "before the last pause |\n"
+      "| --- | --- | --- | --- | --- | --- | --- | --- |\n";
   for (const auto& [key, group] : groups) {
     std::vector<double> times;
     size_t attempts = 0;
     uint32_t undone = 0;
+    size_t slowed = 0;
     for (const Outcome* outcome : group) {
       times.push_back(outcome->share_of_deadline());
+      slowed += outcome->result.migration.tally().guest_lost_us() > 0;
       attempts += outcome->result.migration.attempts();
       undone = std::max(undone, outcome->result.migration.tally().pauses_undone());
     }
-    table += fmt::format("| {} | {} | {} | {:.3f} | {} | {:.2f} | {} |\n", name_of(key.first), key.second, group.size(),
-                         quantile(times, 0.5), std::ranges::count_if(times, [](double time) { return time <= 0.5; }),
-                         share(attempts, group.size()), undone);
+    table +=
+        fmt::format("| {} | {} | {} | {:.3f} | {} | {:.2f} | {} | {} |\n", name_of(key.first), key.second, group.size(),
+                    quantile(times, 0.5), std::ranges::count_if(times, [](double time) { return time <= 0.5; }),
+                    share(attempts, group.size()), undone, slowed);
   }
   return table;
 }

@@ -26,7 +26,7 @@ struct Outcome {
   std::string describe() const;
 };
 
-Outcome run_case(uint64_t seed, simulator::Tracing tracing = {});
+Outcome run_case(uint64_t seed, Suite suite, simulator::Tracing tracing = {});
 
 class Study {
  public:
@@ -36,6 +36,7 @@ class Study {
     unsigned threads = 1;
     // Skips the cases whose destination is not a legacy one.
     bool only_legacy = false;
+    Suite suite = Suite::kUsual;
   };
 
   explicit Study(const Plan& plan);
