@@ -52,6 +52,18 @@ TEST_F(SharedMemory, LandingScatteredPagesInALargeVmAllocatesLittleMoreThanThose
   EXPECT_LT(process.file().allocated(), MemoryFile::kUnit);
 }
 
+TEST_F(SharedMemory, AWorkerAllocatesAWholeUnitOnlyForALongRun) {
+  vm::Sharing large;
+  large.set_pages((1024_MiB).count() / kPage.count());
+  const SharedLayout process(large);
+  MappedState state(large, Descriptor{::dup(process.file().fd())});
+  state.await_huge_pages(chunk_of({0, 1, 10'000, 1, 20'000, 1, 30'000, 1}, kPage * 4));
+  EXPECT_EQ(process.file().allocated(), Bytes{});
+  state.await_huge_pages(chunk_of({4096, 256}, kPage * 256));
+  EXPECT_GE(process.file().allocated(), MemoryFile::kUnit);
+  EXPECT_LT(process.file().allocated(), MemoryFile::kUnit * 2);
+}
+
 // An agent maps the files of VMs that were started before it was upgraded.
 TEST(MemoryFile, KeepsTheSizesThatEarlierVersionsExpect) {
   for (const auto& [size, file_size] : {std::pair{4_MiB, 4_MiB + 4_KiB}, std::pair{65_MiB, 65_MiB + 4_KiB},
@@ -114,6 +126,57 @@ TEST_F(SharedMemory, APageWrittenAgainWaitsForTheNextRoundAndItsNeighboursGoLast
   log.begin_round();
   EXPECT_EQ(log.dirtied(), Bytes{});
   EXPECT_THAT(take(log, 200), ElementsAre(5, 1));
+}
+
+TEST_F(SharedMemory, SamplingSeesWritesToDirtyPagesAndChangesNoRound) {
+  vm->populated().set({0, 10});
+  SharedDirtyLog log(vm);
+  for (int sample = 0; sample < 3; ++sample) {
+    write(5);
+    EXPECT_EQ(log.dirtied(), kPage);
+    EXPECT_EQ(log.sample_writes(), kPage);
+    EXPECT_EQ(log.dirtied(), kPage);
+  }
+  EXPECT_EQ(log.sample_writes(), Bytes{});
+  EXPECT_THAT(take(log, 200), ElementsAre(0, 5, 6, 4));
+
+  write(7);
+  log.begin_round();
+  EXPECT_EQ(log.sample_writes(), kPage);
+  EXPECT_EQ(log.dirtied(), Bytes{});
+  EXPECT_THAT(take(log, 200), ElementsAre(5, 1, 7, 1));
+}
+
+// An undone pause and a resumed link keep their log, and a new attempt has a new one.
+TEST_F(SharedMemory, NoWriteIsLostInAnyOrderOfSamplesRoundsAndAttempts) {
+  const uint64_t pages = vm->sharing().pages();
+  vm->populated().set({0, pages});
+  std::mt19937 random(1);
+  std::vector<int> source(pages, 1);
+  for (int attempt = 0; attempt < 200; ++attempt) {
+    std::vector<int> destination(pages);
+    SharedDirtyLog log(vm);
+    const auto send = [&](uint64_t most) {
+      const std::vector<uint64_t> runs = take(log, most);
+      for (size_t at = 0; at < runs.size(); at += 2)
+        std::copy_n(&source[runs[at]], runs[at + 1], &destination[runs[at]]);
+    };
+    for (int step = 0; step < 300; ++step) {
+      const uint64_t page = random() % pages;
+      ++source[page];
+      write(page);
+      if (random() % 4 == 0) log.sample_writes();
+      if (random() % 4 == 0) send(random() % 20);
+      if (random() % 50 == 0) log.begin_round();
+    }
+    const bool fails = attempt % 3 == 0;
+    if (fails) continue;
+    log.begin_round();
+    log.sample_writes();
+    send(pages);
+    ASSERT_EQ(destination, source);
+    ASSERT_EQ(log.dirtied() + log.round_left(), Bytes{});
+  }
 }
 
 TEST_F(SharedMemory, ANewRoundKeepsWhatWasLeftOfTheLast) {
@@ -197,6 +260,19 @@ TEST_F(LargeSharedMemory, ARoundThatBeginsDuringTheLastOnesSweepLosesNoPage) {
   log.begin_round();
   take_round(log);
   EXPECT_EQ(std::ranges::count(times_sent, 0), 0);
+  EXPECT_EQ(log.dirtied(), Bytes{});
+}
+
+TEST_F(LargeSharedMemory, SamplingBeforeARoundAndDuringItsSweepLosesNoPage) {
+  SharedDirtyLog log(vm);
+  write({0, kPages});
+  EXPECT_NEAR(log.sample_writes().real() / (kPage * kPages).real(), 1, 0.01);
+  EXPECT_EQ(log.dirtied(), kPage * kPages);
+  write({kPages / 4, kPages - kPages / 4});
+  log.begin_round();
+  log.sample_writes();
+  take_round(log);
+  EXPECT_EQ(std::ranges::count(times_sent, 1), kPages);
   EXPECT_EQ(log.dirtied(), Bytes{});
 }
 

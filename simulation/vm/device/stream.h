@@ -5,6 +5,7 @@
 #include <cstring>
 #include <span>
 
+#include "base/streaming_copy.h"
 #include "simulation/vm/base/hash.h"
 #include "simulation/vm/state/device_shape.h"
 
@@ -45,8 +46,8 @@ class Window {
 
   void write(uint64_t offset, std::span<const std::byte> bytes) const {
     const size_t before_end = std::min(bytes.size(), size() - offset % size());
-    std::copy_n(bytes.data(), before_end, ring_.data() + offset % size());
-    std::copy_n(bytes.data() + before_end, bytes.size() - before_end, ring_.data());
+    put(bytes.first(before_end), offset % size());
+    put(bytes.subspan(before_end), 0);
   }
 
   void read(uint64_t offset, std::span<std::byte> bytes) const {
@@ -56,6 +57,12 @@ class Window {
   }
 
  private:
+  // A large read will have left the cache by the time that it is sent.
+  void put(std::span<const std::byte> bytes, size_t at) const {
+    if (Bytes{bytes.size()} >= 1_MiB) return streaming_copy(bytes, ring_.data() + at);
+    std::ranges::copy(bytes, ring_.data() + at);
+  }
+
   std::span<std::byte> ring_;
 };
 

@@ -14,8 +14,18 @@ std::vector<std::span<std::byte>> MappedState::locate(const peer::Chunk& chunk) 
   return parts;
 }
 
+// Bytes that overtook the VM's process would get small pages, which cost seven times as much. That would take the
+// processors which it needs to catch up.
+void MappedState::await_huge_pages(const peer::Chunk& chunk) {
+  constexpr Bytes kLongRun = 256_KiB;
+  if (!layout_.file().large()) return;
+  for (const Run run : pages_of(chunk)) {
+    if (kPage * run.count >= kLongRun) layout_.file().allocate(run.first * kPage.count(), run.count * kPage.count());
+  }
+}
+
 // The agent's own thread lands chunks too, or waits for a landing. So the work must be in proportion to the chunk,
-// however scattered its pages are. Whole units are left to the VM's process.
+// however scattered its pages are.
 void MappedState::before_landing(const peer::Chunk& chunk) {
   for (const Run run : pages_of(chunk)) {
     layout_.file().allocate_pages(run.first * kPage.count(), run.count * kPage.count());

@@ -14,6 +14,7 @@ class MappedState final : public SharedState {
   const SharedLayout& layout() const { return layout_; }
 
   std::vector<std::span<std::byte>> locate(const peer::Chunk& chunk) override;
+  void await_huge_pages(const peer::Chunk& chunk) override;
   void before_landing(const peer::Chunk& chunk) override;
   void after_landing(const peer::Chunk& chunk) override;
 

@@ -1,6 +1,7 @@
 // Chunks that arrive in pieces, and several times: each test decides when each byte is sent.
 #include <thread>
 
+#include "base/streaming_copy.h"
 #include "tests/transport/tcp/rig.h"
 
 namespace baton::transport {
@@ -16,6 +17,19 @@ peer::Frame numbered(uint32_t number, const std::vector<uint64_t>& runs) {
   peer::Frame frame = chunk(runs);
   frame.mutable_chunk()->set_number(number);
   return frame;
+}
+
+TEST(StreamingCopy, CopiesExactlyItsBytesAtAnyAlignmentAndLength) {
+  const std::vector<std::byte> from = Memory::random(3)->bytes;
+  for (const size_t length : {0, 1, 63, 64, 65, 200, 9000}) {
+    for (size_t offset = 0; offset < 70; ++offset) {
+      std::vector<std::byte> to(from.size());
+      std::vector<std::byte> expected(from.size());
+      std::copy_n(&from[3], length, &expected[offset]);
+      streaming_copy(std::span{from}.subspan(3, length), &to[offset]);
+      ASSERT_EQ(to, expected) << length << " bytes at " << offset;
+    }
+  }
 }
 
 // With TLS and without. The destination has three channels, of which the last two are on workers.
