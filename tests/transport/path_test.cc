@@ -338,6 +338,16 @@ TEST_F(PathTest, APauseKeepsOffAChannelThatHasOnlyJustBeenOpened) {
   EXPECT_EQ(path.room(now, /*paused=*/true).value().channel, 1);
 }
 
+TEST_F(PathTest, AFastPathUsesTheAgentsOwnChannelOnlyIfNoOtherWorks) {
+  pong(1ms);
+  open_spare();
+  path.serve({.channels = 2, .only_workers = true});
+  send_numbered(2, 1);
+  EXPECT_EQ(path.room(now, /*paused=*/true).value().channel, 2);
+  now += 20ms;
+  EXPECT_EQ(path.room(now, /*paused=*/true).value().channel, 1);
+}
+
 TEST_F(PathTest, AStalledChannelsChunksGoToAnIdleSpareOnceEachAndOneAtATime) {
   pong(1ms);
   open_spare();

@@ -52,6 +52,9 @@ std::optional<Path::Room> Path::room(Time now, bool paused) const {
   Bytes wanted = std::max(std::min(window / (2 * service_.channels), burst), least_chunk());
   if (service_.cap.known())
     wanted = std::min(wanted, std::max(service_.cap.in(kMostAheadOfACap), tuning_.smallest_chunk));
+  // A pause lasts until its busiest thread has finished.
+  if (paused && service_.only_workers)
+    wanted = std::min(wanted, std::max(service_.pause_size / (4 * service_.channels), tuning_.worthwhile_chunk * 4));
   const Bytes chunk = std::min(whole_pages(wanted), tuning_.largest_chunk);
   // It rounds to the nearest chunk; but up for the smallest, or a window of one chunk could never grow.
   if (!paused && in_flight_ + chunk / (chunk > tuning_.smallest_chunk ? 2 : 8) > window) return std::nullopt;
@@ -61,11 +64,12 @@ std::optional<Path::Room> Path::room(Time now, bool paused) const {
 // The one with the least in flight, which makes a faster channel carry more. A spare only if all others have stalled.
 std::optional<Channel> Path::best_channel(Time now, bool paused) const {
   std::optional<Channel> best;
-  for (Channel channel = 1; channel <= channels() && (channel <= service_.channels || !best); ++channel) {
+  const Channel first = service_.only_workers ? 2 : 1;
+  for (Channel channel = first; channel <= channels() && (channel <= service_.channels || !best); ++channel) {
     const ChannelState& state = channels_[channel - 1];
     if ((channel > 1 && state.received == 0) || stalled(now, state)) continue;
     // A pause has no time for the slow start of a channel that has hardly been used.
-    if (paused && best && state.delivered < window()) continue;
+    if (paused && best && state.delivered < window() / (service_.only_workers ? service_.channels : 1)) continue;
     if (!best || state.in_flight < channels_[*best - 1].in_flight) best = channel;
   }
   return best;

@@ -58,6 +58,10 @@ class Path {
     Channel channels = 1;
     // Added to the least window.
     Bytes extra;
+    // Channel 1 is a spare too. It shares the threads that do everything else for both agents.
+    bool only_workers = false;
+    // What a VM that is paused has to send.
+    Bytes pause_size;
   };
 
   // Where the next chunk should go, and how large it may be.

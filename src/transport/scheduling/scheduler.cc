@@ -26,6 +26,8 @@ constexpr Channel kChannelsWithSpares = 4;
 // is about half of what a thread can.
 constexpr size_t kUsualChannels = 8;
 constexpr Rate kBusyChannel = Rate::of(400_MiB, 1s);
+// From this many threads' worth of state on a path, the agent's own thread has enough to do in keeping them busy.
+constexpr size_t kManyThreads = 4;
 // In slacks: an idle round trip on which Cubic is too slow to recover from a loss; and the time between a pause's
 // pings.
 constexpr int kLongTrip = 8;
@@ -553,13 +555,20 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
   const auto channels = static_cast<Channel>(std::min((connections + routes - 1) / routes, most));
   // A connection that is to win a share from tenants must always have chunks waiting.
   const Bytes extra = tuning_.worthwhile_chunk * 4 * ((contention_.connections() - 1) / routes);
-  path.serve(
-      {.due = due(now, claim, routes), .cap = paused ? Rate{} : cap_.rate(), .channels = channels, .extra = extra});
+  const bool fast = std::min<size_t>(for_threads / routes, channels) >= kManyThreads;
+  path.serve({.due = due(now, claim, routes),
+              .cap = paused ? Rate{} : cap_.rate(),
+              .channels = channels,
+              .extra = extra,
+              .only_workers = fast,
+              .pause_size = entry.outflow.demand().pause_size});
   const Duration met = std::chrono::floor<std::chrono::milliseconds>(path.round_trip());
   peers_.set_options(entry.link, {.paused = paused,
                                   .bold = uses_reservation(entry) || contention_.bold() ||
                                           path.idle_trip() > kLongTrip * tuning_.slack,
-                                  .local_queue = contention_.shares_its_link() ? met : Duration{}});
+                                  .local_queue = contention_.shares_its_link() ? met : Duration{},
+                                  // Pacing's timers are costly at high rates, and needless while no queue overflows.
+                                  .paced = for_threads == 1 || contention_.lossy()});
 
   const bool spares = contention_.lossy() && entry.route->takes_repeats;
   const Channel wanted = std::min(std::max(channels, spares ? kChannelsWithSpares : 1), tuning_.channels);

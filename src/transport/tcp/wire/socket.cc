@@ -93,6 +93,11 @@ void SocketHandle::allow_local_queue(Duration queue) const {
   set_option(descriptor(), IPPROTO_TCP, TCP_TX_DELAY, static_cast<int>(to_us(queue / 2)));
 }
 
+// Any limit makes the kernel spread a window over its round trip, so that a burst does not overflow a short queue.
+void SocketHandle::pace() const {
+  set_option(descriptor(), SOL_SOCKET, SO_MAX_PACING_RATE, UINT64_MAX / 2);
+}
+
 Bytes SocketHandle::retransmitted() const {
   const tcp_info info = info_of(descriptor());
   return Bytes{uint64_t{info.tcpi_total_retrans} * info.tcpi_snd_mss};
@@ -125,19 +130,19 @@ void SocketHandle::set_shortest_timeout(Duration timeout) const {
   set_option(descriptor(), IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(to_us(timeout)));
 }
 
-Socket::Socket(Descriptor descriptor, const std::string& congestion_control) : handle_(std::move(descriptor)) {
+Socket::Socket(Descriptor descriptor, const std::string& congestion_control, bool paced)
+    : handle_(std::move(descriptor)) {
   const int fd = handle_.descriptor();
   set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(fd, IPPROTO_TCP, kTcpDelackMaxUs, static_cast<int>(to_us(kLongestDelayedAck)));
-  // Any limit makes the kernel spread a window over its round trip, so that a burst does not overflow a short queue.
-  set_option(fd, SOL_SOCKET, SO_MAX_PACING_RATE, UINT64_MAX / 2);
+  if (paced) handle_.pace();
   handle_.set_congestion_control(congestion_control);
 }
 
-Socket Socket::connect(const Endpoint& endpoint, const std::string& congestion_control) {
+Socket Socket::connect(const Endpoint& endpoint, const std::string& congestion_control, bool paced) {
   Descriptor descriptor{::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
   if (!descriptor) throw_errno();
-  Socket socket{std::move(descriptor), congestion_control};
+  Socket socket{std::move(descriptor), congestion_control, paced};
   const int result = ::connect(socket.descriptor(), endpoint.data(), static_cast<socklen_t>(endpoint.size()));
   if (result != 0 && errno != EINPROGRESS) throw_errno();
   return socket;

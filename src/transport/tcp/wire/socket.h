@@ -53,6 +53,8 @@ class SocketHandle {
   // False if the kernel refuses, and the socket then keeps the one that it has.
   bool set_congestion_control(const std::string& name) const;
   void allow_local_queue(Duration queue) const;
+  // Linux has no way to undo this.
+  void pace() const;
   Bytes retransmitted() const;
   // 0 until it has connected.
   Duration round_trip() const;
@@ -72,10 +74,10 @@ class SocketHandle {
 class Socket {
  public:
   // `congestion_control` is left at the system's default if it is empty or not available.
-  Socket(Descriptor descriptor, const std::string& congestion_control);
+  Socket(Descriptor descriptor, const std::string& congestion_control, bool paced = true);
 
   // Returns at once. Until the connection is made, flush sends nothing; if it fails, flush and receive say so.
-  static Socket connect(const Endpoint& endpoint, const std::string& congestion_control);
+  static Socket connect(const Endpoint& endpoint, const std::string& congestion_control, bool paced = true);
 
   int descriptor() const { return handle_.descriptor(); }
   const SocketHandle& handle() const { return handle_; }
