@@ -33,6 +33,20 @@ TEST(Outflow, OneWildEstimateDoesNotHideAFlood) {
   EXPECT_TRUE(outflow.flooding());
 }
 
+TEST(Outflow, BulkStateThatKeepsARegrowthFromBeingReadGoesAsInitialStateDoes) {
+  NoMemory memory;
+  Outflow outflow(parse<v1::VmSpec>("devices { count: 1 state_bytes: 500000 can_regrow: true }"), 64_KiB, memory);
+  outflow.on_demand({.round = 1});
+  outflow.release_devices();
+  outflow.on_devices(parse<vm::Devices>("devices { dirty_bytes: 500000 }"));
+  outflow.on_devices(parse<vm::Devices>("devices { offset: 65536 read: true dirty_bytes: 400000 }"));
+  EXPECT_FALSE(outflow.has_work(Outflow::Scope::kInitial));
+  outflow.on_devices(parse<vm::Devices>("devices { offset: 65536 regrew: true initial_bytes: 100 }"));
+  peer::Chunk chunk;
+  ASSERT_TRUE(outflow.next_chunk(Outflow::Scope::kInitial, 1_MiB, chunk));
+  EXPECT_EQ(chunk.bytes(), 65536);
+}
+
 class EndlessMemory final : public NoMemory {
   Bytes round_left() const override { return 1_GiB; }
   void take(Bytes most, peer::Chunk& chunk) override { chunk.set_bytes(most.count()); }

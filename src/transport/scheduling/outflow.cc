@@ -130,7 +130,8 @@ bool Outflow::wants_read(const Stream& stream, Scope scope) const {
 }
 
 uint64_t Outflow::sendable(const Stream& stream, Scope scope) const {
-  uint64_t end = scope == Scope::kEverything ? stream.read : stream.initial_end;
+  // Initial state cannot be read while older state fills the window, so that is just as urgent.
+  uint64_t end = scope == Scope::kEverything || stream.initial_pending ? stream.read : stream.initial_end;
   if (scope == Scope::kScouts) end = stream.scout ? stream.first_batch_end.value_or(end) : 0;
   return end - std::min(end, stream.sent);
 }
