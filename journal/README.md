@@ -29,6 +29,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [dirty-bitmap](dirty-bitmap.md): a summary, so that a pause does not grow with the VM
 - [resuming](resuming.md): an attempt outlives its link, and how long it waits for a new one
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket
+- [guests-that-work-in-phases](guests-that-work-in-phases.md): waiting for a quiet phase, and one meter of regrowth
 - [fast-hosts](fast-hosts.md): pages, hashing and channels at 100 Gbit/s, and how far the roofline is
 - [default-deadline](default-deadline.md): a deadline that follows the first copy, and early word of a livelock
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
