@@ -53,7 +53,7 @@ class SocketHandle {
   // False if the kernel refuses, and the socket then keeps the one that it has.
   bool set_congestion_control(const std::string& name) const;
   void allow_local_queue(Duration queue) const;
-  // Linux has no way to undo this.
+  // From now on the kernel spreads each window over its round trip.
   void pace() const;
   Bytes retransmitted() const;
   // 0 until it has connected.
@@ -74,10 +74,10 @@ class SocketHandle {
 class Socket {
  public:
   // `congestion_control` is left at the system's default if it is empty or not available.
-  Socket(Descriptor descriptor, const std::string& congestion_control, bool paced = true);
+  Socket(Descriptor descriptor, const std::string& congestion_control);
 
   // Returns at once. Until the connection is made, flush sends nothing; if it fails, flush and receive say so.
-  static Socket connect(const Endpoint& endpoint, const std::string& congestion_control, bool paced = true);
+  static Socket connect(const Endpoint& endpoint, const std::string& congestion_control);
 
   int descriptor() const { return handle_.descriptor(); }
   const SocketHandle& handle() const { return handle_; }
