@@ -130,7 +130,8 @@ bool Outflow::wants_read(const Stream& stream, Scope scope) const {
 }
 
 uint64_t Outflow::sendable(const Stream& stream, Scope scope) const {
-  uint64_t end = scope == Scope::kEverything ? stream.read : stream.initial_end;
+  // Initial state cannot be read while older state fills the window, so that is just as urgent.
+  uint64_t end = scope == Scope::kEverything || stream.initial_pending ? stream.read : stream.initial_end;
   if (scope == Scope::kScouts) end = stream.scout ? stream.first_batch_end.value_or(end) : 0;
   return end - std::min(end, stream.sent);
 }
@@ -210,6 +211,13 @@ bool Outflow::round_sent() const {
   return round_ > 0 && memory_.round_left().none() && std::ranges::all_of(streams_, done);
 }
 
+void Outflow::sample_writes(Time now, Duration every) {
+  if (!sampled_at_) sampled_at_ = now;
+  if (now - *sampled_at_ < every || demand_.urgency == migration::Urgency::kPaused) return;
+  writes_.bytes += memory_.sample_writes();
+  writes_.watched += now - *std::exchange(sampled_at_, now);
+}
+
 void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
   flow.round = round_;
   flow.round_sent = round_sent();
@@ -223,6 +231,8 @@ void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
     dirtied_at_ = now;
   }
   flow.memory_left = memory_.round_left() + dirtied_;
+  sample_writes(now, 2 * tick);
+  flow.writes = writes_;
   flow.sent = sent_;
   flow.memory_chunks = memory_chunks_;
 }

@@ -60,6 +60,10 @@ class Path {
     Bytes extra;
     // Larger chunks save processor time, but take more than their share from tenants.
     bool whole_packets = false;
+    // Channel 1 is a spare too. It shares the threads that do everything else for both agents.
+    bool only_workers = false;
+    // What a VM that is paused has to send.
+    Bytes pause_size;
   };
 
   // Where the next chunk should go, and how large it may be.
