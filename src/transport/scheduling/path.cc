@@ -39,10 +39,12 @@ Bytes Path::window() const {
   return std::max({planned, while_no_queue, least_chunk() + service_.extra}) + unanswered;
 }
 
-// Smaller chunks cost more for each byte. But on a slow path, even one worthwhile chunk is too long a queue.
+// Smaller chunks cost more for each byte. But on a slow path, even one whole packet is too long a queue.
 Bytes Path::least_chunk() const {
-  const Bytes in_the_queue = meter_.settled() ? meter_.best().in(short_queue()) : tuning_.largest_chunk;
-  return std::max(std::min(in_the_queue * 2 / 3, tuning_.worthwhile_chunk), tuning_.smallest_chunk);
+  if (!meter_.settled()) return tuning_.worthwhile_chunk;
+  const Bytes in_the_queue = meter_.best().in(short_queue()) * 2 / 3;
+  const Bytes cheap = std::max(tuning_.worthwhile_chunk, service_.whole_packets ? tuning_.whole_packet : Bytes{});
+  return std::clamp(in_the_queue, tuning_.smallest_chunk, cheap);
 }
 
 std::optional<Path::Room> Path::room(Time now, bool paused) const {
@@ -52,20 +54,32 @@ std::optional<Path::Room> Path::room(Time now, bool paused) const {
   Bytes wanted = std::max(std::min(window / (2 * service_.channels), burst), least_chunk());
   if (service_.cap.known())
     wanted = std::min(wanted, std::max(service_.cap.in(kMostAheadOfACap), tuning_.smallest_chunk));
+  // A pause lasts until its busiest thread has finished.
+  if (paused && service_.only_workers)
+    wanted = std::min(wanted, std::max(service_.pause_size / (4 * service_.channels), tuning_.worthwhile_chunk * 4));
   const Bytes chunk = std::min(whole_pages(wanted), tuning_.largest_chunk);
   // It rounds to the nearest chunk; but up for the smallest, or a window of one chunk could never grow.
   if (!paused && in_flight_ + chunk / (chunk > tuning_.smallest_chunk ? 2 : 8) > window) return std::nullopt;
   return Room{best_channel(now, paused).value_or(1), chunk};
 }
 
+// Slow start would take several round trips over a pause's state. It is better gone through while the guest runs.
+Bytes Path::warm_up_for(Time now, Bytes pause) const {
+  constexpr Bytes kFirstFlight = 14_KiB;
+  const Bytes bytes = std::min({pause, window() * 2, tuning_.largest_chunk});
+  const bool is_warm = !is_cold(now) && (!in_flight_.none() || delivered_ - delivered_when_cold_ >= bytes);
+  return is_warm || bytes <= kFirstFlight * 2 || least_trip() < tuning_.slack ? Bytes{} : bytes;
+}
+
 // The one with the least in flight, which makes a faster channel carry more. A spare only if all others have stalled.
 std::optional<Channel> Path::best_channel(Time now, bool paused) const {
   std::optional<Channel> best;
-  for (Channel channel = 1; channel <= channels() && (channel <= service_.channels || !best); ++channel) {
+  const Channel first = service_.only_workers ? 2 : 1;
+  for (Channel channel = first; channel <= channels() && (channel <= service_.channels || !best); ++channel) {
     const ChannelState& state = channels_[channel - 1];
     if ((channel > 1 && state.received == 0) || stalled(now, state)) continue;
     // A pause has no time for the slow start of a channel that has hardly been used.
-    if (paused && best && state.delivered < window()) continue;
+    if (paused && best && state.delivered < window() / (service_.only_workers ? service_.channels : 1)) continue;
     if (!best || state.in_flight < channels_[*best - 1].in_flight) best = channel;
   }
   return best;
@@ -96,6 +110,7 @@ std::optional<Path::Repeat> Path::take_stalled(Time now, uint64_t entry) {
 
 void Path::on_sent(Channel channel, Chunk chunk) {
   if (channels_.size() < channel) channels_.resize(channel);
+  if (is_cold(chunk.sent_at)) delivered_when_cold_ = delivered_;
   in_flight_ += chunk.bytes;
   channels_[channel - 1].in_flight += chunk.bytes;
   chunk.saturated = in_flight_ >= window() / 3;
@@ -127,7 +142,7 @@ std::optional<std::vector<Path::Chunk>> Path::on_received(Time now, const peer::
   for (; channel.received < received.chunks(); ++channel.received) {
     const Chunk& chunk = chunks.emplace_back(std::move(channel.chunks.front()));
     channel.chunks.pop_front();
-    channel.received_at = now;
+    channel.received_at = received_at_ = now;
     landed += chunk.bytes;
     if (!chunk.reserved) meter_.on_delivered(now, chunk.sent_at, chunk.bytes, chunk.saturated);
   }

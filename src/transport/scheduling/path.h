@@ -58,6 +58,12 @@ class Path {
     Channel channels = 1;
     // Added to the least window.
     Bytes extra;
+    // Larger chunks save processor time, but take more than their share from tenants.
+    bool whole_packets = false;
+    // Channel 1 is a spare too. It shares the threads that do everything else for both agents.
+    bool only_workers = false;
+    // What a VM that is paused has to send.
+    Bytes pause_size;
   };
 
   // Where the next chunk should go, and how large it may be.
@@ -77,6 +83,8 @@ class Path {
   Bytes window() const;
   // A paused VM does not wait for the window.
   std::optional<Room> room(Time now, bool paused) const;
+  // The padding to send just before a pause of that size, if any.
+  Bytes warm_up_for(Time now, Bytes pause) const;
   // A channel is opened with a little padding. State goes on it only once that has arrived.
   Channel channels() const { return static_cast<Channel>(channels_.size()); }
   // A stopped VM's chunk whose channel has stalled, if an idle channel can take it.
@@ -86,8 +94,8 @@ class Path {
   // Returns the chunks that this covers. Nothing if it counts more than were sent, which is a protocol error.
   std::optional<std::vector<Chunk>> on_received(Time now, const peer::Received& received);
 
-  // A new link's first pings meet other migrations' queues, so it starts from the least that its host has seen.
-  void assume_least_trip(Duration trip) { least_trip_ = trip; }
+  // A new link's first pings meet other migrations' queues, so it starts from the least that its rack has seen.
+  void assume_least_trip(Duration trip) { least_trip_ = std::min(least_trip_, trip); }
   // `on_return` is how much of it was a queue on the way back.
   void on_pong(Duration trip, Duration on_return);
 
@@ -118,6 +126,8 @@ class Path {
 
   // A ping that waits for longer has met a lost packet or a stopped host, and must not swell the window.
   Duration longest_queue() const { return 200 * tuning_.slack; }
+  // It has been idle for long enough that TCP may have gone back to slow start.
+  bool is_cold(Time now) const { return in_flight_.none() && now - received_at_ > 50 * tuning_.slack; }
   Bytes least_chunk() const;
   bool stalled(Time now, const ChannelState& channel) const;
   std::optional<Channel> best_channel(Time now, bool paused) const;
@@ -127,6 +137,8 @@ class Path {
   std::vector<ChannelState> channels_;
   Bytes in_flight_;
   Bytes delivered_;
+  Bytes delivered_when_cold_;
+  Time received_at_{};
   // Over the last few round trips.
   Rate present_rate_;
   RateMeter meter_;
