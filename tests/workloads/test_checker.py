@@ -414,6 +414,13 @@ def test_a_real_guest_may_restart_only_after_a_crash_of_a_host_that_may_have_had
     assert of_promise_2(restarting_on_its_source(Story()).fault("crash", ["new-0"], 2.46, 3))
 
 
+@pytest.mark.parametrize("kind", ["kill_qemu", "kill_baton_qemu"])
+def test_a_kill_of_one_guests_process_excuses_the_restart_of_no_other(kind):
+    assert of_promise_2(restarting_on_its_source(real_guest()).fault(kind, ["old-0"], 2.46, 2.46, **VM)) == []
+    assert of_promise_2(restarting_on_its_source(real_guest()).fault(kind, ["old-0"], 2.46, 2.46, vm="another"))
+    assert of_promise_2(restarting_on_its_source(real_guest()).fault(kind, ["new-1"], 2.46, 2.46, **VM))
+
+
 def test_a_real_guests_blackout_is_the_longest_wait_of_its_migration_and_no_connection_may_break():
     story = real_guest().add("waited long ago", 0.9, **VM, t_call=0.1).add("waited", 2.55, **VM, t_call=2.41)
     assert story.summary()["ok"] and story.summary()["blackout_ms"]["max"] == pytest.approx(140)

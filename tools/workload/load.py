@@ -136,12 +136,14 @@ def _check_faults(workload, hosts):
             raise Invalid(path, f"the kind {fault.kind!r} {problem}")
         if fault.kind == "hang_device" and not any(_has_device_processes(group, hosts) for group in workload.vms):
             raise Invalid(f"faults.{i}.kind", "hang_device needs a VM with devices that is neither packed nor hollow")
+        if fault.kind in schema.GUEST_KILLS and not any(group.backend == "qemu" for group in workload.vms):
+            raise Invalid(f"faults.{i}.kind", f'{fault.kind} needs a VM whose backend is "qemu"')
 
 
 def _check_racks(fault, group, path):
     if not group:
         raise Invalid(path, f"needs a group of hosts as the target, not {fault.target!r}")
-    if fault.kind in (*schema.PAIR_FAULTS, "hang_device"):
+    if fault.kind in (*schema.PAIR_FAULTS, *schema.PROCESS_FAULTS):
         raise Invalid(path, f"the kind {fault.kind!r} strikes one migration, not whole hosts")
     if fault.racks > (racks := min(group.racks, group.count)):
         raise Invalid(path, f"must be at most the {racks} racks of {group.group!r}")
@@ -155,7 +157,7 @@ def _control_problem(workload, fault, destroyed):
     """Why no service could pass with this fault of its controllers or its store, if that is so."""
     members = workload.store_members
     disks_lost = {"store": destroyed if fault.kind == "destroy" else 1, "store_all": members}.get(fault.target, 0)
-    if fault.kind in ("corrupt", "hang_device"):
+    if fault.kind in ("corrupt", *schema.PROCESS_FAULTS):
         return "strikes a migration, so it needs a host"
     if fault.kind in schema.DISK_LOSSES and 2 * disks_lost > members:
         return f"would lose the disks of a majority of the {members} store_members"

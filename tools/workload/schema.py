@@ -15,6 +15,9 @@ CRASHES = ("crash", "power_loss", "old_disk", "empty_disk", "destroy")
 # After these a node's program is gone; after these or a pause, it does not run.
 DEATHS = ("kill", *CRASHES)
 STOPPAGES = ("pause", *DEATHS)
+# Each kills one process of one real guest, and the rest of its host lives on.
+GUEST_KILLS = ("kill_qemu", "kill_baton_qemu")
+PROCESS_FAULTS = ("hang_device", *GUEST_KILLS)
 PAIR_FAULTS = ("cut_peer", "cut_replies", "corrupt")
 NETWORK_FAULTS = ("cut_off", "cut_peer", "cut_replies", "slow_link")
 DISK_LOSSES = ("old_disk", "empty_disk", "destroy")
@@ -213,7 +216,7 @@ VERBS = {
 
 @table
 class Fault:
-    kind: str = key(one_of=("cut_off", "slow_link", "hang_device", "clock_step", *PAIR_FAULTS, *STOPPAGES))
+    kind: str = key(one_of=("cut_off", "slow_link", "clock_step", *PROCESS_FAULTS, *PAIR_FAULTS, *STOPPAGES))
     target: str = "any"
     racks: int = 0
     phase: str = key("any", one_of=("any", *PHASES))

@@ -34,11 +34,16 @@ class Fault:
         felt = self.overlaps(start - _DELAY_AFTERMATH_S, end)
         return self.ended - self.began + _DELAY_AFTERMATH_S if felt else 0
 
+    def takes_copy(self, vm, hosts):
+        """Whether it ends whatever copy of that VM one of those hosts has."""
+        fatal = self.kind in schema.CRASHES or (self.kind in schema.GUEST_KILLS and vm == self.vm)
+        return fatal and not self.hosts.isdisjoint(hosts)
+
     def hits(self, vm, source, destination):
         """Whether it is on the hosts or links of a migration between those two."""
         if self.kind == "corrupt":
             return vm == self.vm
-        if self.kind == "hang_device" and vm != self.vm:
+        if self.kind in schema.PROCESS_FAULTS and vm != self.vm:
             return False
         if self.kind in schema.PAIR_FAULTS:
             return {source, destination} == self.hosts

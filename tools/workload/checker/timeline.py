@@ -56,7 +56,7 @@ class Timeline:
         """When the host of that event next crashed, if ever. A real guest's paused copy is lost too if its destination
         crashes after it has given up, and the guest then restarts."""
         hosts = {event["host"], self._lost_with.get(id(event))}
-        crashes = (fault for fault in self.faults if fault.kind in schema.CRASHES and not hosts.isdisjoint(fault.hosts))
+        crashes = (fault for fault in self.faults if fault.takes_copy(event["vm"], hosts))
         return min((fault.began for fault in crashes if fault.began >= event["t"]), default=math.inf)
 
     def excused_delay_s(self, start, end):

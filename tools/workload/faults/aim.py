@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from .. import schema
 from ..machine.node import Census
 from ..observers import planner, store_metrics
+from ..real_guests import inspection
 from . import replacements
 from .points import Held
 
@@ -29,13 +30,14 @@ class Shot:
     # The host whose phase counts, and its agent if that is waiting at a test point.
     witness: str | None = None
     held: Held | None = None
-    # The process that `hang_device` stops.
-    device_pid: int | None = None
+    # The one process that it stops or kills, if any.
+    pid: int | None = None
 
 
 def needs_migration(fault):
     between_hosts = fault.kind in schema.PAIR_FAULTS and fault.target not in schema.CONTROL_TARGETS
-    return between_hosts or fault.kind == "hang_device" or fault.phase != "any" or fault.target in schema.ROLES
+    on_a_process = fault.kind in schema.PROCESS_FAULTS
+    return between_hosts or on_a_process or fault.phase != "any" or fault.target in schema.ROLES
 
 
 def candidates(fault, fleet):
@@ -78,19 +80,21 @@ class Aim:
                 shot.nodes = await self._within_reach()
             on_target = self._on_control or not self._hosts.isdisjoint((shot.source, shot.destination))
             if on_target and shot.nodes and (self._on_all or all(map(self._can_hit, shot.nodes))):
-                if self._fault.kind != "hang_device" or await self._choose_device(shot):
+                if self._fault.kind not in schema.PROCESS_FAULTS or await self._choose_process(shot):
                     return shot
             if shot.held:
                 shot.held.release()
-            if self._fault.kind == "hang_device":
+            if self._fault.kind in schema.PROCESS_FAULTS:
                 await asyncio.sleep(_MIGRATION_POLL_S)
 
-    async def _choose_device(self, shot):
-        """False if the VM has no device process on that host, and will have none in this attempt."""
+    async def _choose_process(self, shot):
+        """False if the VM has no such process on that host, and will have none in this attempt."""
         node, vm = shot.nodes[0], self._fleet.plan.vms.get(shot.vm)
-        if not vm or vm.hollow or vm.group.packed or not vm.device_count:
+        if not vm or vm.hollow or vm.group.packed:
             return False
-        while not (pids := [pid for pid, name in Census().of_vm(node, vm.name).items() if name == "baton-device"]):
+        if not (vm.is_real_guest if self._fault.kind in schema.GUEST_KILLS else vm.device_count):
+            return False
+        while not (pids := self._processes(vm.name, node)):
             if shot.held:
                 shot.held.release()
                 shot.held = None
@@ -98,8 +102,14 @@ class Aim:
             self._tracker.catch_up()
             if shot.attempt not in self._tracker.open_on[node.name] or not self._can_hit(node):
                 return False
-        shot.device_pid = self._draws.choice(sorted(pids))
+        shot.pid = self._draws.choice(sorted(pids))
         return True
+
+    def _processes(self, vm, node):
+        if self._fault.kind == "kill_qemu":
+            return inspection.qemus_of(vm, node)
+        program = "baton-device" if self._fault.kind == "hang_device" else "baton-qemu"
+        return [pid for pid, name in Census().of_vm(node, vm).items() if name == program]
 
     def _can_hit(self, node):
         # A paused host's VM processes would be woken by the kernel if their agent were killed.

@@ -91,11 +91,20 @@ class Pause(Effect):
 
 class HangDevice(Effect):
     def _strike(self):
-        self._shot.nodes[0].hang(self._shot.device_pid)
+        self._shot.nodes[0].hang(self._shot.pid)
 
     async def undo(self):
-        self._shot.nodes[0].wake(self._shot.device_pid)
+        self._shot.nodes[0].wake(self._shot.pid)
         await super().undo()
+
+
+class KillGuestProcess(Effect):
+    def _strike(self):
+        [node] = self._shot.nodes
+        self.lasts_s = 0
+        with node.killing(self._shot.pid):
+            self.took_effect = time.monotonic()
+            self._around.tracker.copy_lost(self._shot.vm, node.name)
 
 
 class Crash(Effect):
@@ -230,6 +239,7 @@ class ClockStep(Effect):
 
 EFFECTS = {
     "kill": Kill,
+    **dict.fromkeys(schema.GUEST_KILLS, KillGuestProcess),
     "crash": Crash,
     "power_loss": PowerLoss,
     "pause": Pause,

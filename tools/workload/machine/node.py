@@ -121,6 +121,13 @@ class Node:
         if not (self._hung[pid] or self.faults["pause"]) and pid in Census().of(self):
             _signal([pid], signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def killing(self, pid):
+        """Meanwhile that process does nothing more, and no other can have seen it go."""
+        _signal([pid], signal.SIGSTOP)
+        yield
+        _signal([pid], signal.SIGKILL)
+
     def kill_program(self):
         self._meant_to_run = False
         _signal(self.sessions[-1:], signal.SIGKILL)

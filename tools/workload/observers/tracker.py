@@ -56,6 +56,11 @@ class Tracker:
         self.agent_lost(host)
         self.running -= {vm for vm in self.running if self.host_of[vm] == host}
 
+    def copy_lost(self, vm, host):
+        self.catch_up()
+        if self.host_of.get(vm) == host:
+            self.running.discard(vm)
+
     def _on_run(self, event):
         self.host_of[event["vm"]] = event["host"]
         self.running.add(event["vm"])
