@@ -12,14 +12,14 @@ from pathlib import Path
 from workload import REPOSITORY, CannotRun
 
 from . import cases, schedule, verdicts
-from .contenders import PLAIN_TCP, THIS_TREE, Baton, PlainTcp, Qemu, Waves, cores_for
+from .contenders import PLAIN_TCP, THIS_TREE, Baton, PlainTcp, Qemu, Virsh, Waves, cores_for
 from .results import Results
 from .roofline import Roofline
 
 # A virtual machine may hand free memory back to its host after a few seconds, and then touches it ten times slower.
 # Without a rest, a contender would be fast or slow according to how much the last one had just freed.
 REST_S = 10
-_CONTENDERS = ("baton", "baseline", *PLAIN_TCP, "waves", "qemu", "roofline")
+_CONTENDERS = ("baton", "baseline", *PLAIN_TCP, "waves", "qemu", "virsh", "roofline")
 _EXAMPLES = """examples:
   scripts/bench network --against d65fec1                 real networks, in turn with an older commit and plain TCP
   scripts/bench rtt-20 '*-stock' --runs 1 --no-save       some of those rows, once each, only printed
@@ -78,6 +78,7 @@ def chosen_contenders(arguments):
     contenders += [PlainTcp(algorithm, this_tree) for algorithm in PLAIN_TCP if algorithm in arguments.only]
     contenders += [Roofline(this_tree)] if "roofline" in arguments.only else []
     contenders += [Waves(this_tree)] if "waves" in arguments.only else []
+    contenders += [Virsh(tuning, this_tree) for tuning in cases.VIRSH_TUNINGS if "virsh" in arguments.only]
     return contenders + [Qemu(channels) for channels in cases.QEMU_CHANNELS if "qemu" in arguments.only]
 
 

@@ -15,6 +15,8 @@ from workload.schema import LEAST_TENANTS_KEPT
 from . import draws
 
 QEMU_CHANNELS = (4, 8, 16)
+# For `scripts/workload --virsh`. journal/against-virsh.md has the others that were tried.
+VIRSH_TUNINGS = ("2,1,30",)
 DRAW_PREFIX = "random-"
 DRAW_OVER_FLOOR = 2
 _KILLED_AT_S = {"source": 5, "destination": 6, "planner": 7}
@@ -208,6 +210,8 @@ FAST_HOSTS = [
     _target("phases", {"guest_lost_ms.max": 300}),
 ]
 _REAL_GUESTS = _target("real-guests", _at_most(1.2, 40) | {"blackout_ms.p99": 100})
+WITHOUT_DEVICES = _REAL_GUESTS.varied("real-guests-no-devices", {"vms.0.devices": []})
+REAL_GUESTS = [_REAL_GUESTS, WITHOUT_DEVICES]
 _NAMED = {case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS)}
 PUBLIC = [_NAMED.get(name) or Case(name, name) for name in _public_drains()]
 
@@ -232,4 +236,5 @@ PARTS = {
     "migrations": list(_FEWER_MIGRATIONS.values()),
     "devices": list(BY_DEVICES.values()),
     "rollouts": ROLLOUTS,
+    "linux": REAL_GUESTS,
 }

@@ -11,7 +11,7 @@ from pathlib import Path
 from workload import REPOSITORY, plain_tcp
 from workload.machine import instruments
 
-from .cases import ONE_VM, ROLLOUTS
+from .cases import ONE_VM, ROLLOUTS, WITHOUT_DEVICES
 
 WORK = REPOSITORY / "build" / "bench"
 THIS_TREE = "Baton"
@@ -140,6 +140,26 @@ class Waves:
 
     def run(self, case, seed, overrides):
         return _run_workload(case, self, seed, [*overrides, "actions.0.waves=true"], self._this_tree.programs)
+
+
+class Virsh:
+    """`virsh migrate --live`, with the same guests, clients and links."""
+
+    def __init__(self, tuning, this_tree):
+        self.name = f"virsh {tuning}"
+        self._tuning = tuning
+        self._this_tree = this_tree
+
+    @property
+    def version(self):
+        return _output("virsh", "--version")
+
+    def can_run(self, case):
+        return case is WITHOUT_DEVICES
+
+    def run(self, case, seed, overrides):
+        subprocess.run([REPOSITORY / "scripts" / "install", "qemu", "libvirt"], check=True)
+        return _run_workload(case, self, seed, overrides, self._this_tree.programs, "--virsh", self._tuning)
 
 
 class Qemu:

@@ -12,6 +12,8 @@ TITLES = {
     "pause_ms.max": "Longest pause, ms",
     "pause_without_fault_ms.p99": "Pause p99 with no fault, ms",
     "pause_without_fault_ms.max": "Longest pause with no fault, ms",
+    "blackout_ms.p50": "Blackout p50, ms",
+    "blackout_ms.p99": "Blackout p99, ms",
     "guest_lost_ms.max": "Most that a guest lost, ms",
     "migration_s.p99": "Migration p99, s",
     "migration_s.max": "Longest migration, s",

@@ -49,6 +49,7 @@ def write(results, folder):
         ),
         ("From 1 to 16 devices", cases.BY_DEVICES.values(), partial(_growth, "devices", cases.BY_DEVICES)),
         ("Rollouts", cases.ROLLOUTS, _rollouts),
+        ("Real guests, against virsh", cases.REAL_GUESTS, _real_guests),
     ):
         is_measured = any(results.contenders(case) for case in measured)
         paragraphs += [f"## {title}", *(section(results, folder) if is_measured else ["Not measured."])]
@@ -96,6 +97,13 @@ def _rollouts(results, _folder):
     for case in filter(results.contenders, cases.ROLLOUTS):
         yield _table(results, [case], dict.fromkeys(("rollout_s", *case.at_most, "pause_ms.p99")))
         yield "\n".join(_verdicts(results, case))
+
+
+def _real_guests(results, _folder):
+    yield "The guests were emulated. virsh is named by its migrations from each source, channels and downtime limit."
+    figures = ("drain_s", "drain_over_floor", "pause_ms.p99", "blackout_ms.p50", "blackout_ms.p99")
+    yield _table(results, cases.REAL_GUESTS, figures)
+    yield "\n".join(_verdicts(results, cases.REAL_GUESTS[0]))
 
 
 def _one_vm(results, folder):

@@ -18,6 +18,7 @@ _COLUMNS = {
     "cpu_s_per_gib": "cpu",
 }
 _ROLLOUT_COLUMNS = {"rollout_over_floor": "rollout", "moves_per_vm": "moves"}
+_ALL_COLUMNS = _ROLLOUT_COLUMNS | _COLUMNS | {"blackout_ms.p99": "blackout"}
 _DRAW_COLUMNS = ("pause_ms.p99", "tenants_kept")
 _WORST_DRAWS_SHOWN = 5
 # A drain this close to plain TCP's time may have been held back by the machine.
@@ -31,9 +32,7 @@ LEGEND = (
 
 def describe(run):
     """One run, in a line."""
-    figures = {
-        name: figure_of(run, figure) for figure, name in (_ROLLOUT_COLUMNS | _COLUMNS | {"drain_s": "s"}).items()
-    }
+    figures = {name: figure_of(run, figure) for figure, name in (_ALL_COLUMNS | {"drain_s": "s"}).items()}
     words = [f"{name}={show(value)}" for name, value in figures.items() if value is not None]
     if errors := run.get("unexplained_errors"):
         words.append(f"LOGGED {errors[0][:120]};")
@@ -43,7 +42,7 @@ def describe(run):
 def short_rows(results, measured):
     """A heading, and one row for each case, as LEGEND explains. Columns that would be empty are left out."""
     others = {OTHER_COMMIT: "base", **{name: algorithm for algorithm, name in PLAIN_TCP.items()}}
-    columns = _ROLLOUT_COLUMNS | _COLUMNS
+    columns = _ALL_COLUMNS
     rows = [["case", *columns.values(), *others.values(), "met"]]
     for case in measured:
         ours = [_short_cell(results, case, THIS_TREE, figure) for figure in columns]

@@ -35,6 +35,11 @@ def _arguments():
         choices=plain_tcp.ALGORITHMS,
         help="instead of running Baton, only copy the drain's bytes, with this congestion control",
     )
+    parser.add_argument(
+        "--virsh",
+        metavar="AT_ONCE,CHANNELS,DOWNTIME_MS",
+        help="instead of running Baton, drain the real guests with virsh migrate --live, so many from each source",
+    )
     split = parser.add_argument_group("on several machines (docs/runner.md)")
     step = split.add_mutually_exclusive_group()
     step.add_argument("--make-certs", action="store_true", help="only write every node's certificate into --out")
@@ -87,7 +92,10 @@ def main():
     # Only now: importing these needs protoc, which the build installs.
     from .launch import launch
     from .split.merge import merge
+    from .virsh import drain as virsh
 
+    if arguments.virsh:
+        return virsh.launch(plan, virsh.tuning(arguments.virsh), programs, arguments.out.resolve())
     return merge(plan, programs, arguments) if arguments.merge else launch(plan, programs, arguments.out.resolve())
 
 

@@ -33,7 +33,7 @@ def obstacle(plan: Plan, algorithm: str) -> str | None:
     drains = [action for action in workload.actions if isinstance(action, schema.Drain) and not action.hosts]
     if len(drains) < len(workload.actions) or len({drain.at_s for drain in drains}) != 1:
         return "the only actions must be drains of whole groups, all at one time"
-    if {drain.drain for drain in drains} != _source_groups(plan) or not _destinations(plan):
+    if {drain.drain for drain in drains} != _source_groups(plan) or not destinations(plan):
         return "the drained groups must be those that have VMs, and there must be another"
     return None
 
@@ -56,7 +56,7 @@ def _source_groups(plan: Plan) -> set[str]:
     return {vm.host.group.group for vm in plan.vms.values()}
 
 
-def _destinations(plan: Plan) -> list[Host]:
+def destinations(plan: Plan) -> list[Host]:
     sources = _source_groups(plan)
     return [host for host in plan.real_hosts if host.group.group not in sources]
 
@@ -86,7 +86,7 @@ class _Copier:
         self._fabric = fabric
         self._plan = plan
         self._algorithm = algorithm
-        self._transfers = dict.fromkeys(_destinations(plan), 0)
+        self._transfers = dict.fromkeys(destinations(plan), 0)
         self._counting = threading.Lock()
         self._zeros = tenant_flows.zeros()
 

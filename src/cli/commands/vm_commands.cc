@@ -99,8 +99,8 @@ v1::Vm await_start(Context& context, const v1::CreateVmRequest& request) {
     if (vm.state() == v1::Vm::STARTING) last_starting = Time::clock::now();
     if (vm.state() != v1::Vm::FAILED) return vm.state() != v1::Vm::STARTING;
     if (Time::clock::now() < last_starting + kTimeToReassign) return false;
-    throw Error(Exit::kFailed,
-                fmt::format("VM {} was created, but {}. Repair that host, or delete the VM", name, vm.waiting_for()));
+    throw Error(Exit::kFailed, fmt::format("VM {} was created, but {}. It starts once that is put right; or delete it",
+                                           name, vm.waiting_for()));
   });
   return vm;
 }

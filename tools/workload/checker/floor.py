@@ -33,12 +33,13 @@ def scored_drains(timeline):
     return [_score(timeline, capacities, requests) for requests in _overlapping_requests(timeline)]
 
 
-def predicted_floor_s(plan):
+def predicted_floor_s(plan, measured_bytes=None):
     """Before any run: if every VM moves at once to the groups of hosts that have none, which must be in other racks."""
     capacities = _Capacities(plan)
     sources = {vm.host.group.group for vm in plan.vms.values()}
     destinations = [host for host in plan.hosts.values() if host.group.group not in sources]
-    moves = [Move(vm, vm.host, destinations[0], vm.nonzero_bytes, ran=0) for vm in plan.vms.values()]
+    sizes = measured_bytes or {vm.name: vm.nonzero_bytes for vm in plan.vms.values()}
+    moves = [Move(vm, vm.host, destinations[0], sizes[vm.name], ran=0) for vm in plan.vms.values()]
     return _least_s(capacities, destinations, moves)
 
 

@@ -1,7 +1,7 @@
 """What the clients of real guests saw."""
 
-import collections
 from collections.abc import Iterator
+from typing import Any
 
 from .timeline import Timeline
 
@@ -19,14 +19,11 @@ def connections_survive(timeline: Timeline) -> Iterator[str]:
 
 def blackouts_ms(timeline: Timeline) -> Iterator[float]:
     """For each migration of a real guest that met no fault: the longest that its client waited for an answer."""
-    waits = collections.defaultdict(list)
-    for wait in timeline.events["waited"]:
-        waits[wait["vm"]].append(wait)
     for migration in timeline.reported:
         if migration.vm.is_real_guest and migration.attempts and not migration.own_faults:
-            during = (
-                (wait["t"] - wait["t_call"]) * 1000
-                for wait in waits[migration.vm.name]
-                if wait["t_call"] <= migration.ended and migration.started <= wait["t"]
-            )
-            yield max(during, default=_LEAST_WAIT_MS)
+            yield longest_wait_ms(timeline.events["waited"], migration.vm.name, migration.started, migration.ended)
+
+
+def longest_wait_ms(waits: list[dict[str, Any]], vm: str, start: float, end: float) -> float:
+    during = (wait for wait in waits if wait["vm"] == vm and wait["t_call"] <= end and start <= wait["t"])
+    return max(((wait["t"] - wait["t_call"]) * 1000 for wait in during), default=_LEAST_WAIT_MS)

@@ -13,9 +13,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from ..fleet import Fleet
 from ..history import History, Tail
 from ..machine.worker import Worker, serve, sleep_unless
+from ..plan import Plan
 from ..real_guests import inspection, setup
 from . import guest
 from .writers import Writer
@@ -32,19 +32,18 @@ _SHORTEST_WAIT_RECORDED_S = 0.005
 _FLAWLESS = "0 0 0"
 
 
-async def start(fleet: Fleet, history: History) -> list[Worker]:
+async def start(plan: Plan, history: History) -> list[Worker]:
     """Returns once every guest has booted."""
-    plan = fleet.plan
     addresses = setup.addresses(plan)
     for vm in plan.real_guests:
         await Connection(vm.name, addresses[vm.name], history).call_once_and_close("stat")
     for vm in plan.real_guests:
-        [qemu] = inspection.qemus_of(vm.name, fleet.nodes[vm.host.name])
+        [qemu] = inspection.qemus_of(vm.name)
         memory = await asyncio.to_thread(inspection.nonzero_memory_bytes, vm, qemu)
         history.record("size", vm=vm.name, host=vm.host.name, nonzero_bytes=memory + vm.device_bytes)
     guests = [(vm.name, addresses[vm.name], vm.group.client_writes_s) for vm in plan.real_guests]
     count = min(math.ceil(len(guests) / _GUESTS_PER_WORKER), os.cpu_count() or 1)
-    settings = {"seed": plan.workload.seed, "history_path": fleet.paths.history}
+    settings = {"seed": plan.workload.seed, "history_path": history.path}
     return [await Worker.start(__name__, guests=guests[i::count], **settings) for i in range(count)]
 
 

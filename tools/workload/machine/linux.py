@@ -32,8 +32,8 @@ def signal_on_parent_death(number):
     _call("prctl", _PR_SET_PDEATHSIG, ctypes.c_ulong(number), 0, 0, 0)
 
 
-def adopt_orphans():
-    _call("prctl", _PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1), 0, 0, 0)
+def adopt_orphans(adopt=True):
+    _call("prctl", _PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(adopt), 0, 0, 0)
 
 
 def sync_filesystem(descriptor):

@@ -11,8 +11,10 @@ from ..plan import MIB, PAGE, Vm
 _ZEROS = bytes(PAGE)
 
 
-def qemus_of(vm: str, node: Node) -> list[int]:
-    return [pid for pid in Census().of(node) if f"\0guest={vm}," in linux.read_proc(pid, "cmdline")]
+def qemus_of(vm: str, node: Node | None = None) -> list[int]:
+    """On that node, or on any. A run with real guests sees no processes but its own."""
+    pids = Census().of(node) if node else linux.pids()
+    return [pid for pid in pids if f"\0guest={vm}," in linux.read_proc(pid, "cmdline")]
 
 
 async def hindrances(vm: str, node: Node) -> list[str]:

@@ -65,7 +65,7 @@ def addresses(plan: Plan) -> dict[str, str]:
     return {vm.name: str(_NETWORK[number]) for number, vm in enumerate(plan.real_guests, start=2)}
 
 
-def spec_of(vm: Vm, plan: Plan) -> Any:
+def command_line(vm: Vm, plan: Plan) -> str:
     """Its own program makes the writes that a simulated VM would, though evenly."""
     group, memory_mib = vm.group, vm.memory_bytes // MIB
     fill_mib = max(1, min(round(memory_mib * (1 - group.zero_fraction)) - _SYSTEM_MIB, memory_mib - _RESERVED_MIB))
@@ -78,11 +78,15 @@ def spec_of(vm: Vm, plan: Plan) -> Any:
         "dirty": vm.scaled(group.dirty_mib_s) >> 10,
         "devices": vm.device_count if steady else 0,
     }
+    return " ".join([_BOOT, *(f"{name}={value}" for name, value in settings.items())])
+
+
+def spec_of(vm: Vm, plan: Plan) -> Any:
     spec = vm_spec(vm, plan.workload.seed)
     spec.ClearField("behaviour")
     spec.backend = "qemu"
     spec.qemu.kernel, spec.qemu.initrd = "kernel", "initrd"
-    spec.qemu.command_line = " ".join([_BOOT, *(f"{name}={value}" for name, value in settings.items())])
+    spec.qemu.command_line = command_line(vm, plan)
     spec.qemu.disks.add(image=f"{vm.name}.raw")
     spec.qemu.nics.add(bridge=BRIDGE)
     return spec
