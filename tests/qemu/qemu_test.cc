@@ -61,6 +61,17 @@ TEST_F(RealGuest, MovesBackAndForthWhileItWritesWithUndonePausesOnTheWay) {
   }
 }
 
+TEST_F(RealGuest, APauseThatRunsOutBeforeQemuHasStoppedIsUndoneAndTheAttemptGoesOn) {
+  spec = QemuWithDevices::spec();
+  Mover mover = begin();
+  source.send(1, "pause { budget_us: 1 }");
+  EXPECT_FALSE(source.await(Event::kResumed).resumed().attempt_over());
+  EXPECT_FALSE(source.take(Event::kPaused));
+  EXPECT_TRUE(source.facts().running);
+  mover.complete();
+  EXPECT_TRUE(destination.matches_reference(spec));
+}
+
 TEST_F(RealGuest, AFlippedBitNeverPassesForTheSourcesState) {
   source.start(spec);
   ASSERT_TRUE(source.matches_reference(spec));

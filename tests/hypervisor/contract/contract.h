@@ -49,8 +49,11 @@ TYPED_TEST_P(Contract, AnUndonePauseCarriesOnWithTheSameStreams) {
 
 TYPED_TEST_P(Contract, TheWatchdogResumesAVmWhoseAgentSaysNothing) {
   DrivenHost& source = this->source;
-  this->begin().pause(30ms);
+  this->begin();
+  // It says `paused` only if all of the VM has stopped before the watchdog fires.
+  source.send(1, "pause { budget_us: 30000 }");
   EXPECT_FALSE(source.await(Event::kResumed).resumed().attempt_over());
+  EXPECT_EQ(source.count_runs(), 2);
   source.send(1, "stop_copy {}");
   source.send(1, "query {}");
   source.await(Event::kDevices);
