@@ -3,7 +3,7 @@ baton_proto(baton_sim_messages FILES baton/sim.proto USES baton_vm_messages)
 baton_library(baton_sim
   SOURCES base/hash.cc base/preallocator.cc base/region.cc base/write_pattern.cc
           device/device.cc device/device_bank.cc device/hang_detector.cc device/stream_reader.cc device/stream_writer.cc
-          process/admission.cc process/available_memory.cc process/guest_requests.cc process/guest_socket.cc
+          process/admission.cc process/guest_requests.cc process/guest_socket.cc
           process/guest_devices.cc
           process/machine.cc process/memory_loader.cc process/receiver.cc process/sender.cc process/vm_loop.cc
           state/checkpoint.cc state/device_shape.cc state/device_state.cc state/fold.cc state/guest_clock.cc

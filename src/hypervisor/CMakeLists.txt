@@ -1,6 +1,6 @@
 # What the agent and a VM's processes both use. Like baton_vm_messages, it names no Protobuf runtime.
 baton_library(baton_vm_link
-  SOURCES disk/disk.cc
+  SOURCES available_memory.cc disk/disk.cc
           ipc/agent_link.cc ipc/channel.cc ipc/memory_file.cc ipc/run_folder.cc ipc/shared_layout.cc ipc/spawn.cc
           ipc/vm_arguments.cc
   USES baton_base baton_vm_messages Threads::Threads)

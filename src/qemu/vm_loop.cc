@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "base/scheduling.h"
+#include "hypervisor/available_memory.h"
 #include "hypervisor/handover/failure.h"
 #include "hypervisor/shape.h"
 
@@ -147,8 +148,12 @@ void VmLoop::tell_agent(vm::Event event) {
   shares ? agent_.share(std::move(event), shared()) : agent_.tell(event);
 }
 
-void VmLoop::make_machine(const v1::VmSpec& spec, uint64_t epoch, bool incoming) {
+void VmLoop::make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised, bool incoming) {
   check_spec(spec, arguments_);
+  // Linux would grant what it does not have, and later kill some guest for it.
+  const hypervisor::AvailableMemory available = hypervisor::available_memory();
+  available.require_of_machine(hypervisor::state_size(spec), promised);
+  available.require_of_cgroup(hypervisor::state_size(spec), promised);
   if (spec.devices().empty()) {
     own_window_ = std::make_unique<hypervisor::SharedLayout>(only_a_window());
   } else {
@@ -168,17 +173,17 @@ handover::Sender& VmLoop::sender() {
   return *sender_;
 }
 
-std::string VmLoop::boot(const vm::Start& start, Bytes /*promised*/) {
+std::string VmLoop::boot(const vm::Start& start, Bytes promised) {
   std::string from = start.first_boot() ? "boot" : "restart";
-  make_machine(start.spec(), start.epoch(), /*incoming=*/false);
+  make_machine(start.spec(), start.epoch(), promised, /*incoming=*/false);
   if (devices_) devices_->boot();
   machine_->start(from);
   make_senders();
   return from;
 }
 
-handover::Receiver& VmLoop::receive(uint64_t attempt, const vm::Receive& receive, Bytes /*promised*/) {
-  make_machine(receive.spec(), receive.epoch(), /*incoming=*/true);
+handover::Receiver& VmLoop::receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) {
+  make_machine(receive.spec(), receive.epoch(), promised, /*incoming=*/true);
   receiver_ = std::make_unique<Receiver>(*machine_, shared());
   if (!devices_) return *receiver_;
   whole_receiver_ = std::make_unique<WholeReceiver>(*receiver_, devices_->receive(attempt), stream_number(shared()));

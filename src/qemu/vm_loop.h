@@ -35,7 +35,7 @@ class VmLoop final : private handover::Backend {
   void sleep();
   void set_priority();
   bool serve_agent();
-  void make_machine(const v1::VmSpec& spec, uint64_t epoch, bool incoming);
+  void make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised, bool incoming);
   void make_senders();
   const hypervisor::SharedLayout& shared() { return devices_ ? devices_->shared() : *own_window_; }
   bool may_have_a_grant_coming() const { return receiver_ && receiver_->finished(); }

@@ -1,6 +1,8 @@
 // baton-qemu keeps the contract of every VM process, and copes with what only QEMU can do wrong.
+#include <bit>
 #include <csignal>
 
+#include "hypervisor/available_memory.h"
 #include "hypervisor/ipc/channel.h"
 #include "hypervisor/ipc/run_folder.h"
 #include "qemu/machine/monitor.h"
@@ -103,6 +105,13 @@ TEST_F(RealGuest, ASpecCanNameOnlyAnImageOfTheHosts) {
     spec.mutable_qemu()->set_kernel(kernel);
     EXPECT_THAT([&] { source.start(spec); }, ThrowsMessage<std::runtime_error>(HasSubstr(why)));
   }
+}
+
+TEST_F(RealGuest, NeitherBootsNorArrivesWhereThereIsNoMemoryForIt) {
+  spec.set_memory_bytes(std::bit_ceil(4 * hypervisor::available_memory().machine.value_or(1_GiB).count()));
+  const auto is_refused = ThrowsMessage<std::runtime_error>(HasSubstr("since the host has"));
+  EXPECT_THAT([&] { source.start(spec); }, is_refused);
+  EXPECT_THAT([&] { retry(1); }, is_refused);
 }
 
 TEST_F(RealGuest, AThrottledGuestsVcpuIsHeldAndLetGo) {

@@ -31,11 +31,11 @@ class CgroupTest : public ::testing::Test {
     write("sys/fs/cgroup/" + cgroup + "/memory.stat", text);
   }
 
-  std::optional<Bytes> room() const { return available_memory(root_.path()).cgroup; }
+  std::optional<Bytes> room() const { return hypervisor::available_memory(root_.path()).cgroup; }
 
   // Empty if it is admitted.
   std::string refusal(const v1::VmSpec& spec, Bytes promised = {}) const try {
-    check_room_for(spec, promised, available_memory(root_.path()));
+    check_room_for(spec, promised, hypervisor::available_memory(root_.path()));
     return "";
   } catch (const std::runtime_error& error) {
     return error.what();

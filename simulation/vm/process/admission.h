@@ -3,11 +3,11 @@
 #pragma once
 
 #include "baton/v1/spec.pb.h"
-#include "simulation/vm/process/available_memory.h"
+#include "hypervisor/available_memory.h"
 
 namespace baton::sim {
 
 // `promised` is what other VMs are about to take. Throws std::runtime_error, with a reason for the operator.
-void check_room_for(const v1::VmSpec& spec, Bytes promised, const AvailableMemory& available);
+void check_room_for(const v1::VmSpec& spec, Bytes promised, const hypervisor::AvailableMemory& available);
 
 }  // namespace baton::sim

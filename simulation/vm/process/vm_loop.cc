@@ -88,7 +88,7 @@ void VmLoop::tell_agent(vm::Event event) {
 }
 
 std::string VmLoop::boot(const vm::Start& start, Bytes promised) {
-  check_room_for(start.spec(), promised, available_memory());
+  check_room_for(start.spec(), promised, hypervisor::available_memory());
   VmState& state = machine_.emplace(identity_, start.spec(), start.epoch()).state();
   wire::Handover point;
   *point.mutable_fold() = replay_journal(state.fold_rules(), start.journal());
@@ -107,7 +107,7 @@ std::string VmLoop::boot(const vm::Start& start, Bytes promised) {
 }
 
 Receiver& VmLoop::receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) {
-  check_room_for(receive.spec(), promised, available_memory());
+  check_room_for(receive.spec(), promised, hypervisor::available_memory());
   machine_.emplace(identity_, receive.spec(), receive.epoch());
   return receiver_.emplace(*machine_, agent_, attempt);
 }

@@ -1,13 +1,14 @@
 // A cgroup's own figure of its usage includes caches, which fill it to the limit and are given back when asked for.
 // So only what cannot be given back is added up, and what cannot be read counts in the new VM's favour.
-#include "simulation/vm/process/available_memory.h"
+#include "hypervisor/available_memory.h"
 
 #include <fstream>
 #include <limits>
 #include <map>
+#include <stdexcept>
 #include <vector>
 
-namespace baton::sim {
+namespace baton::hypervisor {
 namespace {
 
 namespace fs = std::filesystem;
@@ -79,7 +80,22 @@ std::optional<Bytes> room_in_cgroups(const fs::path& root, Bytes free_swap) {
   return room < kNoLimit ? std::optional{room} : std::nullopt;
 }
 
+void require(Bytes wanted, Bytes promised, std::optional<Bytes> available, const std::string& whose) {
+  if (!available || wanted + promised <= *available) return;
+  const std::string others = promised.none() ? "" : ", and " + to_string(promised) + " is promised to other VMs";
+  throw std::runtime_error("cannot allocate " + to_string(wanted) + " for the VM, since " + whose + " has " +
+                           to_string(*available) + " available" + others + "; free some memory or use another host");
+}
+
 }  // namespace
+
+void AvailableMemory::require_of_machine(Bytes wanted, Bytes promised) const {
+  require(wanted, promised, machine, "the host");
+}
+
+void AvailableMemory::require_of_cgroup(Bytes wanted, Bytes promised) const {
+  require(wanted, promised, cgroup, "the host's cgroup");
+}
 
 AvailableMemory available_memory(const fs::path& root) {
   auto kib = read_figures(root / "proc/meminfo");
@@ -88,4 +104,4 @@ AvailableMemory available_memory(const fs::path& root) {
   return available;
 }
 
-}  // namespace baton::sim
+}  // namespace baton::hypervisor
