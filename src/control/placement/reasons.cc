@@ -21,6 +21,18 @@ std::string in_words(const Requirements& wanted) {
   return fmt::format("{}{}", fmt::join(parts, " and "), wanted.reusable ? " with the reusable protocol" : "");
 }
 
+// Of its features, only those that no host offers; or all, if each is offered somewhere.
+Requirements lacking(Requirements wanted, FindRoom find_room) {
+  Names missing;
+  for (const std::string& feature : wanted.features) {
+    Requirements only_that = wanted;
+    only_that.features = {feature};
+    if (!find_room({only_that, {}})) missing.insert(feature);
+  }
+  if (!missing.empty()) wanted.features = missing;
+  return wanted;
+}
+
 std::string in_pool(const std::string& pool) {
   return pool.empty() ? "in the default pool" : "in pool " + pool;
 }
