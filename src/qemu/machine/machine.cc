@@ -19,6 +19,9 @@ constexpr Duration kAskAgainAfter = 1ms;
 constexpr Duration kLongRefusal = 1s;
 // A guest that is booting does not notice the button.
 constexpr Duration kPressAgainAfter = 3s;
+// An emulator translates all of an arriving guest's code afresh. Its clients should not wait behind the code by which
+// it announces itself too (journal/against-virsh.md).
+constexpr Duration kEmulatorWarmsUpIn = 150ms;
 
 nlohmann::json capabilities() {
   nlohmann::json list;
@@ -106,6 +109,7 @@ void Machine::watch(hypervisor::Poller& poller) const {
   throttle_.watch(poller);
   for (const Nic& nic : nics_) nic.watch(poller);
   if (should_run_ && !running() && !continuing_) poller.wake_by(std::max(continue_at_, Time::clock::now()));
+  poller.wake_by(guest_announces_at_);
   if (running()) poller.wake_by(press_power_button_at_);
 }
 
@@ -123,6 +127,7 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   }
   throttle_.on_wake(running());
   keep_running();
+  if (Time::clock::now() >= guest_announces_at_) have_guest_announce();
   if (running() && Time::clock::now() >= press_power_button_at_) press_power_button();
 }
 
@@ -137,8 +142,13 @@ void Machine::start(const std::string& from) {
   }
   run(from);
   if (nics_.empty()) return;
-  // A restarted guest may have changed hosts too. This also has a guest announce its own addresses, on each of its
-  // VLANs.
+  if (arguments_.features.contains(kKvm)) return have_guest_announce();
+  guest_announces_at_ = Time::clock::now() + kEmulatorWarmsUpIn;
+}
+
+// It does so on each of its VLANs. A restarted guest may have changed hosts too.
+void Machine::have_guest_announce() {
+  guest_announces_at_ = kNever;
   monitor_.post({.name = "announce-self", .arguments = {{"initial", 50}, {"step", 100}, {"max", 550}, {"rounds", 5}}});
 }
 

@@ -70,6 +70,7 @@ class Machine {
   void keep_running();
   void on_cont_refused(const std::string& why);
   void press_power_button();
+  void have_guest_announce();
 
   const hypervisor::VmArguments& arguments_;
   const v1::VmSpec spec_;
@@ -90,6 +91,7 @@ class Machine {
   // Since when QEMU has refused to run the guest.
   Time refusing_since_ = kNever;
   Time press_power_button_at_ = kNever;
+  Time guest_announces_at_ = kNever;
   bool powered_off_ = false;
   bool hurried_ = false;
 
