@@ -7,6 +7,7 @@ import socket
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from support.api import Api
@@ -159,6 +160,23 @@ def test_a_source_resumes_if_an_agent_dies_and_the_destination_never_ran_the_gue
     assert (guest.shown()["host"], stat.boot, stat.bad_pages, stat.bad_blocks) == ("host-0", boot, 0, 0)
 
 
+def test_a_guest_whose_memory_is_compared_does_not_run_where_a_page_was_dropped(cluster):
+    guest = Guest(cluster, "db", "--compare-memory")
+    boot = guest.stat().boot
+    give_test_points(cluster, "host-0")
+    with held(cluster, "db", "host-1", "host-0", "paused") as migration:
+        [watchdog] = cluster.vm_processes("host-1")
+        [file] = (each for each in Path(f"/proc/{watchdog}/fd").iterdir() if "guest-memory" in str(each.resolve()))
+        with open(file, "r+b") as memory:
+            # This is Linux's code, which is sent only once.
+            eventually(lambda: any(os.pread(memory.fileno(), 4096, 2**24)), "the page to have been loaded")
+            os.pwrite(memory.fileno(), bytes(4096), 2**24)
+    ended = cluster.await_state("migration", migration, "COMPLETED", "FAILED")
+    assert "checksum_mismatch" in "".join(log.read_text() for log in cluster.dir.glob("host-*/log"))
+    assert ended["state"] == "FAILED" or ended["attempts"] > 1
+    assert guest.stat().boot == boot
+
+
 def test_a_connection_to_a_guest_outlasts_its_migrations(images):
     with own_network("br0", "192.0.2.1/24"), Cluster("--images", images, "--bridge", "br0") as cluster:
         guest = Guest(cluster, "web", "--nic", "br0", settings="address=192.0.2.2/24")
@@ -210,7 +228,7 @@ def test_a_guest_that_cannot_run_is_told_why_and_harms_no_other(start_cluster, i
     }
     for flags, why in refused.items():
         assert why in cluster.run("vm", "create", "bad", *flags, status=2).stderr
-    assert "cpu:host" in cluster.run("vm", "create", "bad", "--disk", disk, "--cpu", "host", status=4).stderr
+    assert "[cpu:host]" in cluster.run("vm", "create", "bad", "--disk", disk, "--cpu", "host", status=4).stderr
     assert "simulated" in cluster.run("vm", "stop", "simulated", status=4).stderr
 
     failing = {

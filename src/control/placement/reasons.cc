@@ -75,10 +75,11 @@ v1::Failure fits_nowhere(v1::Reason reason, const Need& need, FindRoom find_room
   }
   if (reason == v1::REASON_INCOMPATIBLE) {
     const bool pool_matters = pool && find_room({in_any_pool.requirements, {}});
-    return failure(reason,
-                   fmt::format("no host that could take it offers {}{}", in_words(need.requirements),
-                               pool_matters ? " " + in_pool(*pool) : ""),
-                   "add or uncordon a host that does");
+    return failure(
+        reason,
+        fmt::format("no host that could take it offers {}{}", in_words(lacking(need.requirements, find_room)),
+                    pool_matters ? " " + in_pool(*pool) : ""),
+        "add or uncordon a host that does");
   }
   return failure(reason, "no host that could take it has " + what_is_short(need, find_room),
                  "add or uncordon a host, or delete a VM");
