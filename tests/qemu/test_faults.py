@@ -3,10 +3,12 @@
 import itertools
 from pathlib import Path
 
+import pytest
 from support.workloads import events_in, finish, needs_root, start_workload
 from workload import schema
 
 
+@pytest.mark.timed
 @needs_root
 def test_no_synced_write_is_lost_when_qemu_or_its_watchdog_is_killed_in_each_phase_of_a_drain(tmp_path):
     cells = set(itertools.product(schema.GUEST_KILLS, schema.ROLES, schema.PHASES))
