@@ -15,8 +15,8 @@ from workload.schema import LEAST_TENANTS_KEPT
 from . import draws
 
 QEMU_CHANNELS = (4, 8, 16)
-# For `scripts/workload --virsh`. journal/against-virsh.md has the others that were tried.
-VIRSH_TUNINGS = ("2,1,30",)
+# For `scripts/workload --virsh`: its shortest drain, and its shortest blackout (journal/against-virsh.md).
+VIRSH_TUNINGS = ("6,1,30", "1,1,30")
 DRAW_PREFIX = "random-"
 DRAW_OVER_FLOOR = 2
 _KILLED_AT_S = {"source": 5, "destination": 6, "planner": 7}
