@@ -22,6 +22,7 @@ const TONES = {
   RUNNING: "work",
   EMPTYING: "work",
   COMPLETED: "good",
+  RELOCATED: "good",
   FINISHED: "good",
   SAFE: "good",
   FAILED: "bad",

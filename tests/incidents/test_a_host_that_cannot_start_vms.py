@@ -78,7 +78,7 @@ def test_a_failed_vm_can_be_moved_and_the_move_completes_only_if_it_then_runs(cl
     assert db(cluster)["host"] == first
 
     obstacles[other].unlink()
-    assert cluster.json("migrate", "db", "--to", other)["state"] == "COMPLETED"
+    assert cluster.json("migrate", "db", "--to", other)["state"] == "RELOCATED"
     assert db(cluster)["state"] == "RUNNING" and db(cluster)["host"] == other
     assert remembers(cluster)
 
@@ -88,6 +88,7 @@ def test_a_drain_takes_a_failed_vm_off_its_host(cluster):
     obstacles[other].unlink()
     cluster.run("drain", db(cluster)["host"])
     assert db(cluster)["state"] == "RUNNING" and db(cluster)["host"] == other
+    assert "COMPLETED" not in [migration["state"] for migration in cluster.json("migration", "list")]
 
 
 def test_a_failed_vm_can_be_deleted(cluster):

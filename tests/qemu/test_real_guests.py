@@ -242,7 +242,7 @@ def test_a_guest_may_reboot_shut_down_or_lose_its_power_while_it_migrates(cluste
     (images / "header.raw").write_bytes(bytes(2**22))
     guest = Guest(cluster, "db", "--disk", "header.raw", "--compare-memory")
 
-    def while_it_moves(act):
+    def while_it_moves(act, outcome):
         boot, source = guest.stat().boot, guest.shown()["host"]
         cluster.run("host", "set", source, "--cap", "2Mbit/s")
         name = cluster.json("migrate", "db", "--no-wait", "--pause-budget", "20s", "--deadline", "2h")["name"]
@@ -250,7 +250,7 @@ def test_a_guest_may_reboot_shut_down_or_lose_its_power_while_it_migrates(cluste
         eventually(lambda: int(progress().get("tally", {}).get("sent_bytes", 0)), "its memory to be on its way")
         act(boot)
         cluster.run("host", "set", source, "--cap", 0)
-        cluster.await_state("migration", name, "COMPLETED")
+        cluster.await_state("migration", name, outcome)
 
     def reboot(boot):
         guest.type("reboot -f")
@@ -262,14 +262,14 @@ def test_a_guest_may_reboot_shut_down_or_lose_its_power_while_it_migrates(cluste
 
     # The guest makes its raw disk look like qcow2, which must not keep it from moving.
     assert guest.ask(f"write 0 {int.from_bytes(b'QFI' + bytes([0xfb]), 'little')}") == "ok"
-    while_it_moves(reboot)
+    while_it_moves(reboot, "COMPLETED")
     eventually(lambda: guest.shown()["started_from"] == "migration", "the guest to be reported as migrated")
 
-    while_it_moves(power_off)
+    while_it_moves(power_off, "RELOCATED")
     assert guest.shown()["state"] == "STOPPED"
     cluster.run("vm", "start", "db")
 
-    while_it_moves(lambda _: cluster.run("vm", "stop", "db", "--force"))
+    while_it_moves(lambda _: cluster.run("vm", "stop", "db", "--force"), "RELOCATED")
     assert guest.shown()["state"] == "STOPPED"
     eventually(lambda: not guest.qemu_pids(), "every QEMU to have gone")
     assert "checksum_mismatch" not in "".join(log.read_text() for log in cluster.dir.glob("host-*/log"))

@@ -9,7 +9,7 @@ from . import namesakes
 CRASHES = ("crash", "power_loss", "old_disk", "empty_disk", "destroy")
 # The mistakes with the store after which it lacks changes that it had confirmed.
 LOSSES_OF_RECORDS = ("store_rolled_back", "store_restored", "store_created_again")
-FINISHED = ("COMPLETED", "FAILED", "OUTCOME_LOST")
+FINISHED = ("COMPLETED", "RELOCATED", "FAILED", "OUTCOME_LOST")
 UNKNOWN_OUTCOMES = ("UNAVAILABLE", "DEADLINE_EXCEEDED")
 # Hosts take up to 3 s of silence to notice a fault, and a little longer to find their controller again.
 AFTERMATH_S = 5
@@ -122,7 +122,7 @@ class Record:
         return list({each.value["name"]: each for each in latest_first}.values())
 
     def endings(self):
-        return self.first_seen("COMPLETED") + self.first_seen("FAILED")
+        return self.first_seen("COMPLETED") + self.first_seen("RELOCATED") + self.first_seen("FAILED")
 
     def lives(self):
         """Each VM, with its `run` and `stop` events."""

@@ -10,7 +10,7 @@ import math
 from .machines import VM_SLOTS
 
 RULES = {}
-OVER = ("COMPLETED", "FAILED", "FINISHED", "INCOMPLETE", "CANCELLED", "OUTCOME_LOST")
+OVER = ("COMPLETED", "RELOCATED", "FAILED", "FINISHED", "INCOMPLETE", "CANCELLED", "OUTCOME_LOST")
 STATUSES = ("OK", "INVALID_ARGUMENT", "NOT_FOUND", "ALREADY_EXISTS", "FAILED_PRECONDITION", "RESOURCE_EXHAUSTED")
 UNKNOWN = ("UNAVAILABLE", "DEADLINE_EXCEEDED")
 
@@ -297,7 +297,7 @@ def answers_never_go_back(r):
 def outcomes_outlive_a_restore(r):
     """A restore may lose how a migration ended, but never gives it another ending."""
     for seen in grouped(r.listed("ListMigrations"), lambda seen: (seen[1]["name"], seen[1]["created_at"])).values():
-        endings = {item["state"]: call["t0"] for call, item in seen if item["state"] in ("COMPLETED", "FAILED")}
+        endings = {item["state"]: call["t0"] for call, item in seen if item["state"] in ("COMPLETED", "RELOCATED", "FAILED")}
         if endings and not r.calm(r.created(seen[0][1]), seen[-1][0]["t1"]):
             yield len(endings) == 1, f"migration {seen[0][1]['name']} ended as {endings}"
 
@@ -308,7 +308,7 @@ def progress_never_falls(r):
     for seen in r.sightings.values():
         for (a, was), (b, now) in itertools.pairwise(seen):
             if a["t1"] < b["t0"] and r.calm(a["t0"], b["t1"]):
-                done = now["state"] in ("COMPLETED", "FINISHED")
+                done = now["state"] in ("COMPLETED", "RELOCATED", "FINISHED")
                 held = was["percent_done"] <= now["percent_done"] and done == (now["percent_done"] == 100)
                 yield held, held or f"{a['controller']} showed {was}, and at {b['t0']:.2f} {b['controller']} {now}"
 

@@ -20,8 +20,12 @@ v1::Migration follow(Context& context, const std::string& name) {
   return migration;
 }
 
-void follow_expecting(Context& context, const std::string& name, v1::Migration::State wanted) {
-  if (follow(context, name).state() != wanted) context.exit = Exit::kFailed;
+void follow_expecting(Context& context, const std::string& name, std::initializer_list<v1::Migration::State> wanted) {
+  if (std::ranges::count(wanted, follow(context, name).state()) == 0) context.exit = Exit::kFailed;
+}
+
+void follow_expecting_a_move(Context& context, const std::string& name) {
+  follow_expecting(context, name, {v1::Migration::COMPLETED, v1::Migration::RELOCATED});
 }
 
 struct MigrateArguments {
@@ -41,7 +45,7 @@ void migrate(Context& context, MigrateArguments arguments) {
                                            migration.name()));
   }
   context.say(started + " Ctrl-C stops watching, not the migration.\n");
-  await_own_work([&] { follow_expecting(context, migration.name(), v1::Migration::COMPLETED); });
+  await_own_work([&] { follow_expecting_a_move(context, migration.name()); });
 }
 
 void add_migrate(CLI::App& app, Context& context) {
@@ -138,7 +142,7 @@ void cancel(Context& context, const CancelArguments& arguments) {
   const v1::Migration migration = context.client().call(&Stub::CancelMigration, context.dated(context.change(name)));
   if (arguments.no_wait) return context.print({fmt::format("Cancelling migration {}.\n", name), to_json(migration)});
   // Once the source has given the VM up it is too late, and the migration completes.
-  follow_expecting(context, name, v1::Migration::FAILED);
+  follow_expecting(context, name, {v1::Migration::FAILED});
 }
 
 void add_cancel(CLI::App& migration, Context& context) {
@@ -170,7 +174,7 @@ void add_set(CLI::App& migration, Context& context) {
 void watch(Context& context, const v1::MigrationFilter& filter) {
   context.flags.watch = true;
   if (!filter.name().empty()) {
-    return follow_expecting(context, resolve(context, filter.name()), v1::Migration::COMPLETED);
+    return follow_expecting_a_move(context, resolve(context, filter.name()));
   }
   context.client().watch(filter, [&](const v1::Migration& migration) {
     context.print({progress(migration), to_json(migration)});

@@ -91,6 +91,12 @@ Explanation explain_completed(const v1::Migration& migration) {
   return explanation;
 }
 
+Explanation explain_relocated(const v1::Migration& migration) {
+  return {fmt::format("{} was not running, so it was given from {} to {} without a live migration.", migration.vm(),
+                      migration.source(), migration.destination()),
+          {"it has been started there, unless an operator had stopped it"}};
+}
+
 Explanation explain_failed(const v1::Migration& migration) {
   Explanation explanation{fmt::format("This migration did not move {} from {}.", migration.vm(), migration.source())};
   add_failure(explanation, "", migration.failure());
@@ -132,6 +138,7 @@ Explanation explain_lost(const v1::Migration& migration) {
 
 Explanation explain(const v1::Migration& migration) {
   if (migration.state() == v1::Migration::COMPLETED) return explain_completed(migration);
+  if (migration.state() == v1::Migration::RELOCATED) return explain_relocated(migration);
   if (migration.state() == v1::Migration::OUTCOME_LOST) return explain_lost(migration);
   if (migration.in_doubt()) return explain_in_doubt(migration);
   if (migration.state() == v1::Migration::FAILED || migration.state() == v1::Migration::CLEANING_UP) {

@@ -36,6 +36,12 @@ constexpr Duration kLookAtScheduleEvery = 1s;
 // A source reports its progress twice in this long.
 constexpr Duration kJustHeard = 1s;
 
+std::string_view event_of_outcome(v1::Migration::State state) {
+  if (state == v1::Migration::COMPLETED) return "migration_completed";
+  if (state == v1::Migration::RELOCATED) return "migration_relocated";
+  return state == v1::Migration::FAILED ? "migration_failed" : "migration_outcome_lost";
+}
+
 class Steering {
  public:
   Steering(Course& course, Context& context, const Reports& reports, const Placement& placement)
@@ -218,7 +224,11 @@ class Steering {
   void await_restart() {
     const std::string& host = migration().destination();
     const bool owned = vm_.owner() == host && !is_fenced(host);
-    if (owned && vm_.start_failures().empty()) return complete();
+    if (owned && vm_.start_failures().empty()) {
+      migration().clear_failure();
+      renew_notice();
+      return finish(v1::Migration::RELOCATED);
+    }
     if (!owned) {
       fail_with(
           failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, fmt::format("host {} was fenced", host)).failure());
@@ -659,15 +669,12 @@ class Steering {
                                     ? migration().started_at() + to_ms(age())
                                     : label_after(migration().created_at(), record().created(), record().finished()));
     const double percent = reports_.of_migration(migration().name()).percent_done;
-    migration().set_percent_done(
-        state == v1::Migration::COMPLETED ? 100 : std::max(percent, fleet_.percent_done(migration().name())));
+    migration().set_percent_done(has_moved(migration()) ? 100 : std::max(percent, fleet_.percent_done(migration().name())));
     if (!record().released_vm()) {
       let_go_of_vm();
       vm_.clear_fallback();
     }
-    const char* event = state == v1::Migration::FAILED ? "migration_failed" : "migration_outcome_lost";
-    course_.notes.emplace_back(state == v1::Migration::COMPLETED ? "migration_completed" : event,
-                               migration().failure().detail());
+    course_.notes.emplace_back(event_of_outcome(state), migration().failure().detail());
   }
 
   Course& course_;

@@ -6,6 +6,7 @@
 //     |         v--+
 //     +------> CLEANING_UP --(no leftovers)-------> FAILED
 //
+// One whose VM has no process ends as RELOCATED, in place of COMPLETED.
 // One that is QUEUED or RUNNING when the store loses records ends as OUTCOME_LOST.
 #pragma once
 

@@ -32,7 +32,7 @@ bool may_be_moved_aside(const Vm& vm, const Vm& newcomer, const Fleet& fleet) {
   if (earlier.empty()) return true;
   const v1::Migration& last = fleet.migration(*earlier.rbegin())->stored();
   const bool only_lacked_room = last.attempts() == 0 && last.failure().reason() == v1::REASON_NO_CAPACITY;
-  return last.state() == v1::Migration::COMPLETED || only_lacked_room || last.failure().detail() == kRoomNotNeeded;
+  return has_moved(last) || only_lacked_room || last.failure().detail() == kRoomNotNeeded;
 }
 
 // It leaves the draft as it was if the host cannot be cleared.

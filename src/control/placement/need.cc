@@ -77,7 +77,7 @@ Wish Wish::to_migrate(const Vm& vm, const Fleet& fleet) {
             .rivals = {vm.name, vm.record.policy(), fleet}};
   for (const std::string& name : fleet.migrations_of_vm(vm.name) | std::views::reverse) {
     const Migration& migration = *fleet.migration(name);
-    if (migration.stored().state() == v1::Migration::COMPLETED) break;
+    if (has_moved(migration.stored())) break;
     if (migration.stored().attempts() > 0) wish.failing_since_ms = migration.record.created().cluster_ms();
   }
   if (!vm.record.start_failures().empty()) wish.failing_since_ms = 0;

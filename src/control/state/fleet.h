@@ -146,6 +146,11 @@ inline bool is_finished(const v1::Migration& migration) {
   return migration.state() >= v1::Migration::COMPLETED;
 }
 
+// With its state, or without.
+inline bool has_moved(const v1::Migration& migration) {
+  return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::RELOCATED;
+}
+
 inline bool is_over(const v1::Drain& drain) {
   return drain.state() != v1::Drain::RUNNING && drain.state() != v1::Drain::PAUSED;
 }

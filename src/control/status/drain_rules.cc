@@ -90,7 +90,7 @@ cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fle
     if (!migration) continue;
     const v1::Migration& stored = migration->stored();
     if (!is_finished(stored)) record.add_last_migrations(name);
-    if (stored.state() == v1::Migration::COMPLETED && std::ranges::count(record.hosts(), stored.destination()) == 0)
+    if (has_moved(stored) && std::ranges::count(record.hosts(), stored.destination()) == 0)
       view.set_vms_moved(std::min(view.vms_moved() + 1, view.vms_total()));
   }
   view.set_vms_moving(record.last_migrations_size());

@@ -107,7 +107,7 @@ std::vector<std::string> running_from(const Names& hosts, const Drain& drain, co
 bool has_landed_on(const Names& hosts, const Migration& migration, const Fleet& fleet) {
   const v1::Migration& stored = migration.stored();
   if (!hosts.contains(stored.destination())) return false;
-  if (is_finished(stored)) return stored.state() == v1::Migration::COMPLETED;
+  if (is_finished(stored)) return has_moved(stored);
   const Vm* vm = fleet.vm(stored.vm());
   return vm && vm->owner->name == stored.destination();
 }
@@ -183,7 +183,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
   for (const auto& name : fleet_.migrations_of_host(host.name)) {
     const v1::Migration& migration = fleet_.migration(name)->stored();
     const Vm* vm = fleet_.vm(migration.vm());
-    const bool completed = migration.state() == v1::Migration::COMPLETED;
+    const bool completed = has_moved(migration);
     if (migration.source() != host.name || (is_finished(migration) && !completed)) continue;
     if (fleet_.migration(name)->record.released_vm()) continue;
     if (completed && fleet_.migration(name)->record.finished().order() < drain.record.created().order()) continue;
@@ -256,7 +256,7 @@ const v1::Drain& Views::recount(const Drain& drain) const {
     if (has_landed_on(drain.hosts, *migration, fleet_) ||
         std::ranges::count(drain.record.undrained_arrivals(), name) > 0) {
       census.view.set_vms_total(std::max(census.view.vms_total(), 1U) - 1);
-    } else if (migration->stored().state() == v1::Migration::COMPLETED) {
+    } else if (has_moved(migration->stored())) {
       census.view.set_vms_moved(census.view.vms_moved() + 1);
     }
   }

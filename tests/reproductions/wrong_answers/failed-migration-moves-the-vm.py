@@ -39,12 +39,12 @@ def main():
             time.sleep(1)
             print("the migration is", show()["state"])
             c.say("migration", "cancel", name, "--no-wait")
-            wait(lambda: show()["state"] in ("COMPLETED", "FAILED"), 10)
+            wait(lambda: show()["state"] in ("RELOCATED", "FAILED"), 10)
             print("the migration is", show()["state"], show().get("failure", {}).get("detail", ""))
         finally:
             os.kill(agent, signal.SIGCONT)
         wait(lambda: c.runners("db"), 15)
-        assert wait(lambda: show()["state"] in ("COMPLETED", "FAILED"), 20)
+        assert wait(lambda: show()["state"] in ("RELOCATED", "FAILED"), 20)
         print(f"from {show()['source']} to {show()['destination']}: {show()['state']}. The VM runs on", c.runners("db"))
         return show()["state"] == "FAILED" and c.runners("db") == ["host-0"]
 

@@ -261,12 +261,16 @@ void MigrationChecker::check_finished(const v1::Migration& report, const Migrati
                 .with_faults = world_.faults.hit_anything(*migration.started),
                 .with_own_faults = own_hosts_hit(report, migration)};
   }
+  if (report.state() == v1::Migration::RELOCATED) {
+    if (migration.moved_while_down && migration.restarted_on.is(report.destination())) {
+      return world_.log.reach("checker", "moved by a restart");
+    }
+    return world_.log.violate("promise 4", "{} is relocated, but its VM was not down, or {} has not started it",
+                              report.name(), report.destination());
+  }
   if (!completed) {
     check_clean(report.name(), migration);
     return check_excused(report, migration);
-  }
-  if (migration.moved_while_down && migration.restarted_on.is(report.destination())) {
-    return world_.log.reach("checker", "moved by a restart");
   }
   const Attempt* last = migration.attempts.empty() ? nullptr : &attempts_.at({migration.vm, migration.attempts.back()});
   if (!last || !last->ran || !last->destination.is(report.destination())) {

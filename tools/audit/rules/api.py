@@ -5,7 +5,7 @@ import collections
 from ..record import FINISHED, UNKNOWN_OUTCOMES
 
 _REFUSALS = ("INVALID_ARGUMENT", "NOT_FOUND", "ALREADY_EXISTS", "FAILED_PRECONDITION", "RESOURCE_EXHAUSTED")
-_MIGRATION_ORDER = {"QUEUED": 0, "RUNNING": 1, "CLEANING_UP": 2, "COMPLETED": 3, "FAILED": 3, "OUTCOME_LOST": 3}
+_MIGRATION_ORDER = {"QUEUED": 0, "RUNNING": 1, "CLEANING_UP": 2, "COMPLETED": 3, "RELOCATED": 3, "FAILED": 3, "OUTCOME_LOST": 3}
 
 
 def _changes(record):
@@ -128,11 +128,11 @@ def progress_never_falls(record):
 
 def progress_is_full_only_when_done(record):
     """This much holds on every controller."""
-    for kind, done in (("migration", "COMPLETED"), ("drain", "FINISHED")):
+    for kind, done in (("migration", {"COMPLETED", "RELOCATED"}), ("drain", {"FINISHED"})):
         for name, sightings in record.sightings[kind].items():
             for seen in sightings:
                 state, percent = seen.value["state"], seen.value["percent_done"]
-                yield percent == 100 if state == done else 0 <= percent < 100, f"{name} was {state} at {percent}%"
+                yield percent == 100 if state in done else 0 <= percent < 100, f"{name} was {state} at {percent}%"
 
 
 def watches_go_forward(record):

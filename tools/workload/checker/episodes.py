@@ -123,6 +123,10 @@ class Migration:
         return bool(self.report) and self.report["state"] == "completed"
 
     @property
+    def relocated(self) -> bool:
+        return bool(self.report) and self.report["state"] == "relocated"
+
+    @property
     def may_end_either_way(self):
         return self.cancelled or bool(self.retunes or self.own_faults)
 

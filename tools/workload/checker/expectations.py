@@ -20,7 +20,9 @@ def ran_to_its_end(timeline):
 def migrations_end_as_expected(timeline):
     for migration in timeline.reported:
         group, report = migration.vm.group, migration.report
-        if migration.may_end_either_way:
+        if migration.relocated and not any(fault.began < migration.ended for fault in timeline.faults):
+            yield f"{migration} found its VM down, though there had been no fault"
+        if migration.may_end_either_way or migration.relocated:
             continue
         if migration.completed:
             if group.expect == "abort":

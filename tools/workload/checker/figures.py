@@ -14,7 +14,7 @@ def percentile(values, rank):
 
 def compute(timeline):
     completed = [migration for migration in timeline.reported if migration.completed]
-    failed = [migration for migration in timeline.reported if not migration.completed]
+    failed = [migration for migration in timeline.reported if not (migration.completed or migration.relocated)]
     pauses = [pause for pause in timeline.pauses if pause.run]
     source_pauses_us = [over.get("pause_us") for over in timeline.events["attempt_over"]]
     busy_s = max((migration.ended for migration in completed), default=timeline.zero) - timeline.zero

@@ -20,7 +20,7 @@ def deadlines_kept(timeline):
 def failed_vms_stay(timeline):
     """Only a crash takes back a destination's run, or leaves a source with no paused copy to resume."""
     for migration in timeline.reported:
-        if migration.completed:
+        if migration.completed or migration.relocated:
             continue
         if not migration.report["reason"]:
             yield f"{migration} failed without a reason"

@@ -9,7 +9,7 @@ import grpc
 
 from ..messages import pb, reason_name
 
-_ENDS = {pb.Migration.COMPLETED: "completed", pb.Migration.FAILED: "failed"}
+_ENDS = {pb.Migration.COMPLETED: "completed", pb.Migration.RELOCATED: "relocated", pb.Migration.FAILED: "failed"}
 # A controller that lost its power never closes the stream, so each watch is begun afresh this often.
 _WATCH_S = 30
 
@@ -56,7 +56,7 @@ class Reports:
             self._inspections += 1
             self._tasks.create_task(self._report(migration, seen))
         elif self._ended[migration.name] != migration.state:
-            self._history.record("trouble", what=f"{migration.name} was reported both completed and failed")
+            self._history.record("trouble", what=f"{migration.name} was reported with two outcomes")
 
     async def _watch(self, controller):
         """A thread notes when each report comes, since injecting faults can keep the event loop seconds behind."""
