@@ -5,6 +5,7 @@
 #include "host/ack_provoker.h"
 #include "host/agent.h"
 #include "simulation/hollow/controller_line.h"
+#include "transport/scheduling/path.h"
 
 namespace baton::hollow {
 namespace {
@@ -17,8 +18,11 @@ using IdleGrid = std::chrono::duration<int64_t, std::deci>;
 // that speed, which a real agent is never told.
 transport::Tuning coarse_tuning(Rate link) {
   const Rate rate = link.known() ? link : from_mbit(100'000);
-  const Bytes grain = std::max(rate.in(20ms), 8_KiB);
-  return {.slack = 25ms,
+  constexpr Duration kGrain = 20ms;
+  // Two chunks keep a link busy. A pause's last bytes wait behind this queue, and no ping here would show a longer one.
+  constexpr Duration kQueue = 2 * kGrain + 8ms;
+  const Bytes grain = std::max(rate.in(kGrain), 8_KiB);
+  return {.slack = kQueue / transport::kShortQueue,
           .smallest_chunk = grain,
           .worthwhile_chunk = grain,
           .largest_chunk = grain,
