@@ -25,3 +25,13 @@ def test_a_takeover_lasts_while_its_hosts_keep_arriving():
 
 def test_a_host_that_outlasted_the_pause_and_moved_much_later_is_no_part_of_it():
     assert served_again_s([105, 107, 160]) == 7
+
+
+def test_the_api_is_back_once_the_last_client_has_the_answer_to_a_new_call():
+    readers = [{"client": "reader", "due": [99, 103, 104], "ms": [5, 9000, ms]} for ms in (1000, 3000)]
+    timeline = SimpleNamespace(
+        events=collections.defaultdict(list, api_calls=readers),
+        plan=SimpleNamespace(hollow_processes=[object()], controllers=["controller0"]),
+        faults=[SimpleNamespace(kind="crash", hosts={"controller0"}, began=100, healed=102)],
+    )
+    assert control_plane.compute(timeline)["api_back_s"] == 5

@@ -52,7 +52,12 @@ def _lines(summary):
     if control := summary.get("control_plane"):
         yield "controller", _spread(control["controller_cores"], "cores", "peak")
         yield "store", _spread(control["store_puts_s"], "puts a second", "peak")
-        yield "takeover", _say(control, served_again_s="a lost controller's hosts were served again within {:.1f} s")
+        forms = {
+            "served_again_s": "a lost controller's hosts were served again within {:.1f} s",
+            "served_again_after_death_s": "a dead one's within {:.1f} s",
+        }
+        yield "takeover", _say(control, **forms)
+        yield "restart", _say(control, api_back_s="the API was back for every client within {:.1f} s")
         if restore := control["restore"]:
             yield "restore", _say(restore, backup_s="the backup took {:.1f} s", restore_s="the restore {:.1f} s")
             forms = {

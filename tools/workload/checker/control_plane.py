@@ -3,8 +3,11 @@
 import collections
 import itertools
 import statistics
+from collections.abc import Iterator
 
 from .. import schema
+from .episodes import Fault
+from .timeline import Timeline
 
 _SOON_AFTER_S = 10
 
@@ -12,13 +15,16 @@ _SOON_AFTER_S = 10
 def compute(timeline):
     if not timeline.plan.hollow_processes:
         return None
+    deaths = [fault for fault in timeline.faults if fault.kind in schema.DEATHS]
     loads = timeline.events["load"]
     cores = {
         role: _rates(timeline, [load for load in loads if load["role"] == role], "cpu_s").values()
         for role in ("controller", "store", "hollow")
     }
     return {
-        "served_again_s": _rounded(max(_served_again_s(timeline), default=None)),
+        "served_again_s": _rounded(max(_served_again_s(timeline, timeline.faults), default=None)),
+        "served_again_after_death_s": _rounded(max(_served_again_s(timeline, deaths), default=None)),
+        "api_back_s": _rounded(max(_api_back_s(timeline, deaths), default=None)),
         **{f"{role}_cores": _busiest(rates) for role, rates in cores.items()},
         "store_puts_s": _steadiest(_rates(timeline, timeline.events["store_writes"], "puts").values()),
         "store_commits_s": _steadiest(_rates(timeline, timeline.events["store_writes"], "commits").values()),
@@ -44,14 +50,27 @@ def _restore(events):
     }
 
 
-def _served_again_s(timeline):
+def _api_back_s(timeline: Timeline, deaths: list[Fault]) -> Iterator[float]:
+    """For each API client, when every controller has been started again: until it had its next answer."""
+    for fault in deaths:
+        if not fault.hosts >= set(timeline.plan.controllers):
+            continue
+        for calls in timeline.events["api_calls"]:
+            if calls["client"] != "reader":
+                continue
+            asked_since = ((due, ms) for due, ms in zip(calls["due"], calls["ms"], strict=True) if due > fault.healed)
+            if answers := [due + ms / 1000 for due, ms in asked_since]:
+                yield min(answers) - fault.healed
+
+
+def _served_again_s(timeline, faults):
     """For each hollow host whose controller was struck: until it was welcomed anywhere, if it had to be."""
     endpoints = {usage["node"]: usage.get("endpoint") for usage in timeline.events["usage"]}
     welcomes = collections.defaultdict(list)
     for welcome in timeline.events["attached"]:
         welcomes[welcome["host"]].append(welcome)
     moves = [pair for of_one_host in welcomes.values() for pair in itertools.pairwise(of_one_host)]
-    for fault in timeline.faults:
+    for fault in faults:
         struck = {endpoints.get(name) for name in fault.hosts if name in timeline.plan.controllers}
         left = [after["t"] for before, after in moves if before["controller"] in struck and before["t"] <= fault.began]
         latest = fault.healed
