@@ -29,20 +29,37 @@ void set_member(Set& set, const typename Set::value_type& member, bool present) 
   }
 }
 
-template <typename Row>
-bool is_news(const std::map<std::string, Row>& table, const std::string& name, const std::string* value,
-             Revision revision) {
-  const Row* row = find(table, name);
+bool is_news(const auto* row, const std::string* value, Revision revision) {
   return row ? row->revision < revision : value != nullptr;
 }
 
 template <typename Row>
-Row& fill(std::map<std::string, Row>& table, const std::string& name, const std::string& value, Revision revision) {
-  Row& row = table[name];
-  row.name = name;
+bool is_news(const std::map<std::string, Row>& table, const std::string& name, const std::string* value,
+             Revision revision) {
+  return is_news(find(table, name), value, revision);
+}
+
+template <typename Row>
+Row& fill(Row& row, const std::string& value, Revision revision) {
   row.record.ParseFromString(value);
   row.revision = revision;
   return row;
+}
+
+template <typename Row>
+Row& fill(std::map<std::string, Row>& table, const std::string& name, const std::string& value, Revision revision) {
+  // A listing is in order of name.
+  Row& row = table.try_emplace(table.end(), name)->second;
+  row.name = name;
+  return fill(row, value, revision);
+}
+
+template <typename Row>
+Row& find_or_add(std::map<std::string, Row>& table, Hashed<Row>& hashed, const std::string& name) {
+  if (Row* known = find_in(hashed, name)) return *known;
+  auto& [key, row] = *table.try_emplace(table.end(), name);
+  row.name = name;
+  return *(hashed[key] = &row);
 }
 
 const v1::Bandwidth& bandwidth_in(const BandwidthTable& table, const std::string& name) {
@@ -108,15 +125,22 @@ Names matching_hosts(const v1::HostSelector& selector, const Fleet& fleet) {
 
 const Names& Index::operator[](const std::string& group) const {
   static const Names kNone;
-  const Names* names = find(groups_, group);
+  const Names* names = find_in(hashed_, group);
   return names ? *names : kNone;
 }
 
 void Index::set(const std::string& group, const std::string& name, bool member) {
   if (group.empty()) return;
-  Names& names = groups_[group];
-  set_member(names, name, member);
-  if (names.empty()) groups_.erase(group);
+  Names* names = find_in(hashed_, group);
+  if (!names && !member) return;
+  if (!names) {
+    auto& [key, added] = *groups_.try_emplace(group).first;
+    names = hashed_[key] = &added;
+  }
+  set_member(*names, name, member);
+  if (!names->empty()) return;
+  hashed_.erase(group);
+  groups_.erase(group);
 }
 
 void Fleet::on_put(const store::Entry& entry) {
@@ -301,16 +325,13 @@ void Fleet::apply_booking(Host& host, store::Entry booking) {
 }
 
 Host& Fleet::host_entry(const std::string& name) {
-  if (Host* known = find_in(hashed_hosts_, name)) return *known;
-  auto& [key, host] = *hosts_.try_emplace(hosts_.end(), name);
-  host.name = name;
-  return *(hashed_hosts_[key] = &host);
+  return find_or_add(hosts_, hashed_hosts_, name);
 }
 
 void Fleet::apply_host(const std::string& name, const std::string* value, Revision revision) {
-  if (!value || !is_news(hosts_, name, value, revision)) return;
+  if (!value || !is_news(find_in(hashed_hosts_, name), value, revision)) return;
   hosts_by_rack_.set(host_entry(name).spec().rack(), name, false);
-  Host& host = fill(hosts_, name, *value, revision);
+  Host& host = fill(host_entry(name), *value, revision);
   host.accounted_for = host.record.generation() == generation_;
   if (!host.accounted_for) host.record.set_unreachable(true);
   const bool removed = host.record.removed();
@@ -327,13 +348,8 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
 
 void Fleet::apply_vm(const std::string& name, const std::string* value, Revision revision) {
   Vm* vm = find_in(hashed_vms_, name);
-  if (vm ? vm->revision >= revision : !value) return;
-  if (!vm) {
-    // A listing is in order of name.
-    auto& [key, added] = *vms_.try_emplace(vms_.end(), name);
-    vm = hashed_vms_[key] = &added;
-    vm->name = name;
-  }
+  if (!is_news(vm, value, revision)) return;
+  if (!vm) vm = &find_or_add(vms_, hashed_vms_, name);
   index(*vm, false);
   cluster::VmRecord before;
   before.Swap(&vm->record);
@@ -389,13 +405,15 @@ void Fleet::index(const Vm& vm, bool present) {
 }
 
 void Fleet::apply_migration(const std::string& name, const std::string* value, Revision revision) {
-  if (!is_news(migrations_, name, value, revision)) return;
-  if (const Migration* before = migration(name)) index(*before, false);
+  const Migration* before = migration(name);
+  if (!is_news(before, value, revision)) return;
+  if (before) index(*before, false);
   if (!value) {
     for (Listener* listener : listeners_) listener->on_migration_expired(name);
+    hashed_migrations_.erase(name);
     return void(migrations_.erase(name));
   }
-  Migration& migration = fill(migrations_, name, *value, revision);
+  Migration& migration = fill(find_or_add(migrations_, hashed_migrations_, name), *value, revision);
   supply_generation(migration);
   stay_after(migration.record.has_finished() ? migration.record.finished() : migration.record.created(), revision);
   index(migration, true);
@@ -418,11 +436,14 @@ void Fleet::index(const Migration& migration, bool present) {
 }
 
 void Fleet::apply_drain(const std::string& name, const std::string* value, Revision revision) {
-  if (!is_news(drains_, name, value, revision)) return;
+  if (!is_news(drain(name), value, revision)) return;
   unfinished_drains_.erase(name);
   incomplete_drains_.erase(name);
-  if (!value) return void(drains_.erase(name));
-  Drain& drain = fill(drains_, name, *value, revision);
+  if (!value) {
+    hashed_drains_.erase(name);
+    return void(drains_.erase(name));
+  }
+  Drain& drain = fill(find_or_add(drains_, hashed_drains_, name), *value, revision);
   supply_generation(drain);
   // It may have been cancelled, or have ended, in the records that were lost.
   if (drain.record.generation() != generation_ && drain.stored().state() == v1::Drain::RUNNING) {
@@ -551,8 +572,9 @@ void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, cons
 }
 
 void Fleet::apply_receipt(const std::string& name, const std::string* value, Revision revision) {
-  if (!is_news(receipts_, name, value, revision)) return;
-  if (const Receipt* before = find(receipts_, name)) index(*before, false);
+  const Receipt* before = find(receipts_, name);
+  if (!is_news(before, value, revision)) return;
+  if (before) index(*before, false);
   if (!value) return void(receipts_.erase(name));
   const Receipt& receipt = fill(receipts_, name, *value, revision);
   stay_after(receipt.record.created(), revision);

@@ -168,15 +168,30 @@ const Value* find(const std::map<std::string, Value>& table, const std::string& 
   return found == table.end() ? nullptr : &found->second;
 }
 
+  // In a large fleet a search of a std::map misses the cache at nearly every level. The keys are the map's own.
+  template <typename Row>
+  using Hashed = std::unordered_map<std::string_view, Row*>;
+
+  template <typename Row>
+  Row* find_in(const Hashed<Row>& rows, const std::string& name) {
+    const auto found = rows.find(name);
+    return found == rows.end() ? nullptr : found->second;
+  }
+
 // Names, grouped by another name.
 class Index {
  public:
+  Index() = default;
+  Index(Index&&) = default;
+  Index& operator=(Index&&) = default;
+
   const Names& operator[](const std::string& group) const;
   const std::map<std::string, Names>& groups() const { return groups_; }
   void set(const std::string& group, const std::string& name, bool member);
 
  private:
   std::map<std::string, Names> groups_;
+  Hashed<Names> hashed_;
 };
 
 class Fleet : public store::Store::Follower {
@@ -233,8 +248,8 @@ class Fleet : public store::Store::Follower {
   // Null if there is none.
   const Host* host(const std::string& name) const;
   const Vm* vm(const std::string& name) const { return find_in(hashed_vms_, name); }
-  const Migration* migration(const std::string& name) const { return find(migrations_, name); }
-  const Drain* drain(const std::string& name) const { return find(drains_, name); }
+  const Migration* migration(const std::string& name) const { return find_in(hashed_migrations_, name); }
+  const Drain* drain(const std::string& name) const { return find_in(hashed_drains_, name); }
   const Cordon* cordon(const std::string& name) const { return find(cordons_, name); }
   const Rollout* rollout(const std::string& name) const;
 
@@ -323,15 +338,6 @@ class Fleet : public store::Store::Follower {
  private:
   using Counts = std::map<uint64_t, size_t>;
 
-  // In a large fleet a search of a std::map misses the cache at nearly every level. The keys are the map's own.
-  template <typename Row>
-  using Hashed = std::unordered_map<std::string_view, Row*>;
-
-  template <typename Row>
-  static Row* find_in(const Hashed<Row>& rows, const std::string& name) {
-    const auto found = rows.find(name);
-    return found == rows.end() ? nullptr : found->second;
-  }
   static size_t count_in(const Counts& counts, uint64_t key) { return counts.contains(key) ? counts.at(key) : 0; }
   void put(const store::Entry& entry);
   // A null `value` erases.
@@ -388,6 +394,8 @@ class Fleet : public store::Store::Follower {
   Hashed<Vm> hashed_vms_;
   std::map<std::string, Migration> migrations_;
   std::map<std::string, Drain> drains_;
+  Hashed<Migration> hashed_migrations_;
+  Hashed<Drain> hashed_drains_;
   std::map<std::string, Rollout> rollouts_;
   // Of rollouts and their steps.
   size_t rollout_records_ = 0;
