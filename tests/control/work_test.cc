@@ -94,7 +94,8 @@ class SizedFleet : public Rig {
       transaction.puts.push_back({prefix + name, parse<decltype(record)>(text).SerializeAsString()});
     };
     add(keys::kHost, cluster::HostRecord{},
-        fmt::format("spec {{ name: '{}' rack: '{}' vm_slots: 1 }} run: 1 generation: {}", name, rack, generation));
+        fmt::format("spec {{ name: '{}' rack: '{}' vm_slots: 1 labels {{ key: 'age' value: 'old' }} }} "
+"run: 1 generation: {}", name, rack, generation));
     add(keys::kVm, cluster::VmRecord{},
         fmt::format("name: '{0}' owner: '{0}' running_run: 1 generation: {1}", name, generation));
     add(keys::kReceipt, cluster::Receipt{}, fmt::format("decided: {0} created {{ order: {0} }}", number));
@@ -147,6 +148,15 @@ TEST(Work, DoesNotGrowWithTheFleet) {
       {"a cordon",
        [](SizedFleet& fleet) {
          EXPECT_TRUE(fleet.call(&Api::cordon_hosts, "selector { hosts: 'x7' } reason: 'test'").ok());
+       }},
+      {"labels",
+       [](SizedFleet& fleet) {
+         EXPECT_TRUE(fleet.call(&Api::set_host_labels, "selector { hosts: 'x9' } set { key: 'fan' value: 'bad' }").ok());
+         const std::string old = "labels { key: 'age' value: 'old' }";
+         const std::string both = fmt::format("selector {{ {} labels {{ key: 'fan' value: 'bad' }} }}", old);
+         EXPECT_EQ(fleet.call(&Api::list_hosts, both)->hosts_size(), 1);
+         EXPECT_TRUE(fleet.call(&Api::cordon_hosts, both + " reason: 'test'").ok());
+         EXPECT_EQ(fleet.call(&Api::list_hosts, fmt::format("selector {{ {} }}", old))->hosts_size(), 100);
        }},
       {"a drain", [](SizedFleet& fleet) { fleet.drain(fleet.start_drain("selector { hosts: 'x8' }")); }},
       {"a controller's death", [](SizedFleet& fleet) { fleet.other_than(fleet.planner()).kill(); }},

@@ -138,6 +138,16 @@ void Api::list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> 
                                                              : fill_from(fleet.hosts()));
       return response;
     }
+    // Only the first page can be refused.
+    if (has_only_labels(request.selector()) && (!request.strict() || !request.page().token().empty())) {
+      const auto add_if_labelled = [&](const std::string& name) {
+        const Host& host = *fleet.host(name);
+        return !host.retired() && carries_labels(host, request.selector()) && add(name);
+      };
+      const Names& labelled = fleet.hosts_that_may_match(request.selector());
+      response.set_next_page_token(fill_page(labelled, request.page(), add_if_labelled, bytes));
+      return response;
+    }
     const absl::StatusOr<Names> hosts = hosts_to_list(request, parts_);
     if (!hosts.ok()) return hosts.status();
     response.set_next_page_token(fill_page(*hosts, request.page(), add, bytes));

@@ -72,9 +72,8 @@ bool would_join(const Host& host, const std::string& name, const Cordon& cordon)
 // A cordon by label covers each host that comes to match. So the change must pass the checks of a new cordon.
 absl::Status check_cordons(Calls::Write& write, const Relabelled& changed, const absl::StatusOr<Revision>& seen,
                            const Fleet& fleet) {
-  std::set<const Cordon*, ByName> cordons;
-  for (const auto& [name, host] : fleet.hosts()) cordons.insert(host.cordons.begin(), host.cordons.end());
-  for (const Cordon* cordon : cordons) {
+  for (const auto& entry : fleet.cordons()) {
+    const Cordon* cordon = &entry.second;
     if (cordon->record.selector().labels().empty()) continue;
     Names joining;
     for (const auto& [name, host] : changed) {

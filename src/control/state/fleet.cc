@@ -116,9 +116,9 @@ Names matching_hosts(const v1::HostSelector& selector, const Fleet& fleet) {
   for (const auto& rack : Names{selector.racks().begin(), selector.racks().end()}) {
     for (const auto& name : fleet.hosts_in_rack(rack)) consider(fleet.host(name));
   }
-  if (!selector.hosts().empty() || !selector.racks().empty() || selector.labels().empty()) return hosts;
-  for (const auto& [name, host] : fleet.hosts()) {
-    if (!host.retired()) consider(&host);
+  if (!has_only_labels(selector)) return hosts;
+  for (const std::string& name : fleet.hosts_that_may_match(selector)) {
+    if (const Host* host = fleet.host(name); !host->retired()) consider(host);
   }
   return hosts;
 }
@@ -330,7 +330,7 @@ Host& Fleet::host_entry(const std::string& name) {
 
 void Fleet::apply_host(const std::string& name, const std::string* value, Revision revision) {
   if (!value || !is_news(find_in(hashed_hosts_, name), value, revision)) return;
-  hosts_by_rack_.set(host_entry(name).spec().rack(), name, false);
+  index(host_entry(name), false);
   Host& host = fill(host_entry(name), *value, revision);
   host.accounted_for = host.record.generation() == generation_;
   if (!host.accounted_for) host.record.set_unreachable(true);
@@ -338,12 +338,23 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
   set_member(unaccounted_, name, !host.accounted_for && !removed);
   set_member(removed_, name, removed);
   set_member(not_up_, name, !host.up() || removed);
-  hosts_by_rack_.set(host.spec().rack(), name, !removed);
+  index(host, true);
   set_member(fenced_, name, host.record.fenced() && !host.retired());
   set_member(unreachable_, name, host.record.unreachable() && !host.record.fenced() && !removed);
   match_cordons(host);
   match_rollouts(host);
   for (Listener* listener : listeners_) listener->on_host(host);
+}
+
+void Fleet::index(const Host& host, bool present) {
+  hosts_by_rack_.set(host.spec().rack(), host.name, present && !host.record.removed());
+  for (const auto& label : host.spec().labels()) hosts_by_label_.set(label.first + "=" + label.second, host.name, present);
+}
+
+const Names& Fleet::hosts_that_may_match(const v1::HostSelector& selector) const {
+  std::vector<const Names*> carriers;
+  for (const auto& label : selector.labels()) carriers.push_back(&hosts_by_label_[label.first + "=" + label.second]);
+  return *std::ranges::min(carriers, {}, &Names::size);
 }
 
 void Fleet::apply_vm(const std::string& name, const std::string* value, Revision revision) {

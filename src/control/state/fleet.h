@@ -262,6 +262,7 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Vm>& vms() const { return vms_; }
   const std::map<std::string, Migration>& migrations() const { return migrations_; }
   const std::map<std::string, Drain>& drains() const { return drains_; }
+  const std::map<std::string, Cordon>& cordons() const { return cordons_; }
   const std::map<std::string, Rollout>& rollouts() const { return rollouts_; }
   const std::map<std::string, Receipt>& receipts() const { return receipts_; }
   const std::map<std::string, Revocation>& revocations() const { return revocations_; }
@@ -288,6 +289,8 @@ class Fleet : public store::Store::Follower {
   // The hosts of each, by its name.
   const std::map<std::string, Names>& racks() const { return hosts_by_rack_.groups(); }
   const Names& hosts_in_rack(const std::string& rack) const { return hosts_by_rack_[rack]; }
+  // Those that carry the rarest of the selector's labels. It must have some.
+  const Names& hosts_that_may_match(const v1::HostSelector& selector) const;
   // Unreachable, fenced or removed.
   const Names& hosts_not_up() const { return not_up_; }
   const Names& unreachable_hosts() const { return unreachable_; }
@@ -369,6 +372,7 @@ class Fleet : public store::Store::Follower {
   void apply_unrecorded(Host& host, const std::string& value, Revision revision);
   void apply_progress(const std::string& value, Revision revision);
   static void apply_booking(Host& host, store::Entry booking);
+  void index(const Host& host, bool present);
   void index(const Vm& vm, bool present);
   void index(const Migration& migration, bool present);
   void index(const Receipt& receipt, bool present);
@@ -419,6 +423,8 @@ class Fleet : public store::Store::Follower {
   Revision quorum_revision_ = 0;
 
   Index hosts_by_rack_;
+  // By "key=value".
+  Index hosts_by_label_;
   Names not_up_;
   Names unreachable_;
   Names fenced_;
@@ -451,7 +457,10 @@ class Fleet : public store::Store::Follower {
 };
 
 bool carries_labels(const Host& host, const v1::HostSelector& selector);
-// Only a selector with nothing but labels costs a look at the whole fleet. An empty one matches no host.
+inline bool has_only_labels(const v1::HostSelector& selector) {
+  return selector.hosts().empty() && selector.racks().empty() && !selector.labels().empty();
+}
+// An empty selector matches no host.
 Names matching_hosts(const v1::HostSelector& selector, const Fleet& fleet);
 
 }  // namespace baton::control
