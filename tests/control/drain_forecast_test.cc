@@ -44,6 +44,35 @@ TEST_F(DrainForecastTest, NoTimeIsGivenUntilARateHasBeenMeasured) {
   EXPECT_NEAR(after(5s, 10, 10).seconds_left(), 100, 5);
 }
 
+class LargeFleetForecastTest : public DrainForecastTest {
+ protected:
+  LargeFleetForecastTest() { options.large_from_hosts = 0; }
+};
+
+TEST_F(LargeFleetForecastTest, EveryControllerShowsThePlannersForecast) {
+  const v1::Drain expected = after(20s, 10, 10);
+  for (Node& node : nodes) {
+    asked = &node;
+    const v1::Drain shown = after(200ms, 10, 10);
+    EXPECT_NEAR(shown.seconds_left(), 100, 5) << node.name;
+    EXPECT_EQ(shown.bottleneck().kind(), expected.bottleneck().kind()) << node.name;
+  }
+}
+
+TEST_F(LargeFleetForecastTest, ANewPlannerGivesNoTimeUntilItHasMeasuredEveryHost) {
+  after(20s, 10, 10);
+  asked = &other_than(planner());
+  planner().kill();
+  v1::Drain shown;
+  for (int look = 0; look < 40; ++look) {
+    shown = after(500ms, 10, 10);
+    if (shown.has_seconds_left()) {
+      EXPECT_NEAR(shown.seconds_left(), 100, 15) << look;
+    }
+  }
+  EXPECT_TRUE(shown.has_seconds_left());
+}
+
 TEST_F(DrainForecastTest, ARateThatHasJustChangedGivesNoTime) {
   after(20s, 10, 10);
   const v1::Drain changed = after(4s, 2, 2);

@@ -13,7 +13,7 @@ inline const std::string kAllAtOnce = kOld + "limits { at_once: true }";
 class DrainTest : public Rig {
  protected:
   void SetUp() override {
-    start_controllers(2);
+    start_controllers(2, options);
     add_host("a", {.rack = "old", .models = {"a1", "b2"}});
     add_host("b", {.rack = "old"});
   }
@@ -43,6 +43,8 @@ class DrainTest : public Rig {
     host(source).backlog = parse<cluster::Backlog>(backlog);
     wait(150ms);
   }
+
+  Options options;
 };
 
 }  // namespace baton::control

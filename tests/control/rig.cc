@@ -37,8 +37,8 @@ Node& Rig::start_controller(Options options) {
   return node;
 }
 
-void Rig::start_controllers(int count) {
-  for (int i = 0; i < count; ++i) start_controller();
+void Rig::start_controllers(int count, const Options& options) {
+  for (int i = 0; i < count; ++i) start_controller(options);
   wait(2s);
 }
 

@@ -36,7 +36,7 @@ class Rig : public testing::Test {
   void wait(Duration time) { queue.run_until(queue.now() + time); }
 
   Node& start_controller(Options options = {});
-  void start_controllers(int count);
+  void start_controllers(int count, const Options& options = {});
   Node& planner();
   Node& other_than(const Node& node);
   PuppetHost& add_host(const std::string& name, const HostPlan& plan = {});

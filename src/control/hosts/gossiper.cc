@@ -23,6 +23,16 @@ void drop_routine_progress(cluster::HostHeartbeat& heartbeat) {
   }
 }
 
+// It says only how the host's migrations are getting on.
+bool is_routine(const cluster::HostHeartbeat& heartbeat) {
+  const auto has_news = [](const cluster::HostHeartbeat::VmReport& vm) {
+    return !vm.has_progress() || !vm.progress().events().empty() || vm.has_claim_obstacle() || !vm.warning().empty() ||
+           !vm.started_from().empty() || !vm.trouble().empty();
+  };
+  return (heartbeat.has_traffic() || heartbeat.received_bytes_per_s() > 0) &&
+         std::ranges::none_of(heartbeat.vms(), has_news);
+}
+
 }  // namespace
 
 void drop_progress(cluster::Gossip& gossip) {
@@ -43,9 +53,31 @@ void Gossiper::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat
   auto& report = *unsent_.add_reports();
   report.set_host(host.name);
   *report.mutable_heartbeat() = heartbeat;
+  pass_on_to_others(report, urgent);
   unsent_bytes_ += Bytes{report.ByteSizeLong()};
   if (unsent_bytes_ > kLargestBatch) return send();
   if (urgent) hurry();
+}
+
+// They need progress only to show it. The first routine report after another kind may say that a trouble is over.
+void Gossiper::pass_on_to_others(const cluster::Gossip::Report& report, bool urgent) {
+  Reporter& reporter = reporters_[report.host()];
+  const bool has_progress = std::ranges::any_of(report.heartbeat().vms(), [](const auto& vm) { return vm.has_progress(); });
+  const bool has_turn = has_progress && ++reporter.progress_reports % reports_for_each_heeded(context_.fleet) == 0;
+  const bool routine = is_routine(report.heartbeat());
+  const bool is_old_news = std::exchange(reporter.was_routine, routine) && routine;
+  if (is_old_news && !has_turn && !urgent && only_planner_hears_traffic(context_)) return;
+  cluster::Gossip::Report& copy = *reports_for_others_.Add() = report;
+  if (!has_turn) drop_routine_progress(*copy.mutable_heartbeat());
+}
+
+void Gossiper::pass_on_forecast(const v1::Drain& drain) {
+  v1::Drain& forecast = *unsent_.add_forecasts();
+  forecast.set_name(drain.name());
+  if (drain.has_seconds_left()) forecast.set_seconds_left(drain.seconds_left());
+  if (drain.has_bottleneck()) *forecast.mutable_bottleneck() = drain.bottleneck();
+  unsent_bytes_ += Bytes{forecast.ByteSizeLong()};
+  if (unsent_bytes_ > kLargestBatch) send();
 }
 
 void Gossiper::pass_on(const cluster::RefusedAgent& agent) {
@@ -95,13 +127,7 @@ void Gossiper::send() {
   };
   const Membership::Colleague* planner = find(membership_.colleagues(), context_.fleet.planner().value);
   if (planner) tell(*planner);
-  // The others need progress only to show it.
-  for (auto& report : *gossip.mutable_reports()) {
-    const auto has_progress = [](const auto& vm) { return vm.has_progress(); };
-    if (std::ranges::none_of(report.heartbeat().vms(), has_progress)) continue;
-    const bool has_turn = ++progress_reports_[report.host()] % reports_for_each_heeded(context_.fleet) == 0;
-    if (!has_turn) drop_routine_progress(*report.mutable_heartbeat());
-  }
+  *gossip.mutable_reports() = std::exchange(reports_for_others_, {});
   // One that looks dead may only have lost the store, and needs to hear where to send its hosts.
   for (const auto& [name, colleague] : membership_.colleagues()) {
     if (&colleague != planner) tell(colleague);

@@ -15,14 +15,21 @@ class Gossiper {
   Gossiper(Context& context, Membership& membership, const Barrier& barrier, const Sessions& sessions);
 
   void start() { alarm_.ring_soon(); }
-  // A drain may be waiting for an `urgent` one.
+  // A drain or a fence may be waiting for an `urgent` one. Of the others, only the planner is sent all.
   void pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat, bool urgent);
   void pass_on(const cluster::RefusedAgent& agent);
   // Has the others pass on the host's next heartbeat, even if that says nothing new.
   void ask_to_listen_for(const Host& host);
   void pass_on(const cluster::Gossip::Weight& weight);
+  void pass_on_forecast(const v1::Drain& drain);
 
  private:
+  struct Reporter {
+    size_t progress_reports = 0;
+    bool was_routine = false;
+  };
+
+  void pass_on_to_others(const cluster::Gossip::Report& report, bool urgent);
   void hurry();
   void send();
 
@@ -32,8 +39,10 @@ class Gossiper {
   const Sessions& sessions_;
   cluster::Gossip unsent_;
   Bytes unsent_bytes_;
-  // How many each host has made.
-  std::unordered_map<std::string, size_t> progress_reports_;
+  // In place of those of `unsent_`, for the controllers that do not plan.
+  google::protobuf::RepeatedPtrField<cluster::Gossip::Report> reports_for_others_;
+  // By host.
+  std::unordered_map<std::string, Reporter> reporters_;
   Time sent_;
   Time prompt_at_;
   Time guests_due_;

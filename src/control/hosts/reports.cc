@@ -12,6 +12,8 @@ constexpr size_t kMostLikenesses = 10'000;
 constexpr Duration kRefusalLasts = 5s;
 // Several heartbeats, in the largest fleet.
 constexpr Duration kWarningLasts = 15s;
+// Longer than the planner rests between two counts of the largest drain.
+constexpr Duration kForecastLasts = 15s;
 
 template <typename Report>
 const Report& or_empty(const std::unordered_map<std::string, Report>& reports, const std::string& name) {
@@ -108,6 +110,25 @@ void Reports::on_agent_refused(const cluster::RefusedAgent& agent) {
   if (!context_.fleet.host(agent.host())) return;
   refusals_[agent.host()] = {agent, context_.time_open()};
   if (agent.holds_vms()) refusals_with_vms_[agent.host()] = {agent, context_.time_open()};
+}
+
+void Reports::on_planning_begun() {
+  if (!only_planner_hears_traffic(context_)) return;
+  present_rates_.forget();
+  usual_rates_.forget();
+}
+
+void Reports::on_forecast(const v1::Drain& forecast) {
+  const Drain* drain = context_.fleet.drain(forecast.name());
+  if (drain && drain->stored().state() == v1::Drain::RUNNING) forecasts_[drain->name] = {forecast, context_.now()};
+}
+
+void Reports::add_planners_forecast(v1::Drain& view) const {
+  const Forecast* forecast = find(forecasts_, view.name());
+  if (!forecast || context_.now() > forecast->heard_at + kForecastLasts) return;
+  view.MergeFrom(forecast->drain);
+  if (view.has_seconds_left())
+    view.set_seconds_left(std::max(view.seconds_left() - to_seconds(context_.now() - forecast->heard_at), 0.0));
 }
 
 Names Reports::hosts_with_refused_vms() const {

@@ -21,6 +21,10 @@ inline size_t reports_for_each_heeded(const Fleet& fleet) {
   return 1 + fleet.running_migrations() / 500;
 }
 
+inline bool only_planner_hears_traffic(const Context& context) {
+  return context.fleet.hosts().size() >= context.options.large_from_hosts;
+}
+
 class Reports : public Fleet::Listener {
  public:
   struct OfHost {
@@ -53,6 +57,11 @@ class Reports : public Fleet::Listener {
   // Returns whether the host's backlog differs from its last.
   bool on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat);
   void on_agent_refused(const cluster::RefusedAgent& agent);
+  // This controller has become the planner.
+  void on_planning_begun();
+  void on_forecast(const v1::Drain& forecast);
+  // What the planner has lately said of the drain's time left and its bottleneck, if anything.
+  void add_planners_forecast(v1::Drain& view) const;
 
   // Null unless an agent has lately been refused in place of the host's present run.
   const cluster::RefusedAgent* refused_agent(const std::string& host) const;
@@ -95,6 +104,11 @@ class Reports : public Fleet::Listener {
     Time heard_at;
   };
 
+  struct Forecast {
+    v1::Drain drain;
+    Time heard_at;
+  };
+
   struct ClaimReport {
     const Host* host = nullptr;
     uint64_t run = 0;
@@ -104,6 +118,7 @@ class Reports : public Fleet::Listener {
   void on_claim_report(const Host& host, const Vm& vm, const cluster::HostHeartbeat::VmReport& report);
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_migration_expired(const std::string& name) override { migrations_.erase(name); }
+  void on_drain(const Drain& drain) override { forecasts_.erase(drain.name); }
   void on_load_time(const Vm& vm, Duration time);
   void on_progress(const std::string& migration, const v1::Progress& progress);
 
@@ -113,6 +128,7 @@ class Reports : public Fleet::Listener {
   // By VM.
   std::map<std::string, ClaimReport> claims_;
   std::map<std::string, Warning> warnings_;
+  std::map<std::string, Forecast> forecasts_;
   std::map<std::string, Refusal> refusals_;
   std::map<std::string, Refusal> refusals_with_vms_;
   std::unordered_map<std::string, OfMigration> migrations_;

@@ -28,6 +28,8 @@ class SendRates {
   void on_traffic(Time now, const std::string& host, const cluster::Traffic& traffic);
   // The host has no migration just now.
   void on_rest(const std::string& host);
+  // What has been heard so far was only a part.
+  void forget() { senders_.clear(); }
   // The mean leaves out the time before `since`, when nothing was asked of the host.
   Recent of(const std::string& host, Time now, Time since) const;
   // When the hosts' reports began, or began again.

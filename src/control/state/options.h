@@ -32,6 +32,8 @@ struct Options {
   size_t most_hosts = 50'000;
   // In a fleet of at least this many, hosts keep standby streams. In a smaller one a takeover is quick without.
   size_t standbys_from_hosts = 500;
+  // In a fleet of at least this many, only the planner hears hosts' traffic. It tells the others its forecasts.
+  size_t large_from_hosts = 2000;
   // How long finished migrations and drains are kept.
   Duration keep_finished = 1h;
   // How long idempotency keys and the audit trail are kept.

@@ -14,8 +14,8 @@ constexpr size_t kMostEntries = 20'000;
 
 }  // namespace
 
-ProgressBoard::ProgressBoard(Context& context, const Membership& membership, const Reports& reports, const Views& views)
-    : context_(context), membership_(membership), reports_(reports), views_(views), alarm_(context.timers, [this] {
+ProgressBoard::ProgressBoard(Context& context, const Membership& membership, const Reports& reports, const Views& views, Gossiper& gossiper)
+    : context_(context), membership_(membership), reports_(reports), views_(views), gossiper_(gossiper), alarm_(context.timers, [this] {
         update();
       }) {}
 
@@ -42,7 +42,9 @@ void ProgressBoard::update() {
   size_t hosts = 0;
   for (const auto& name : fleet.unfinished_drains()) {
     const Drain& drain = *fleet.drain(name);
-    raise(name, views_.count_percent_done(drain));
+    const v1::Drain& view = views_.recent_count(drain);
+    raise(name, view.percent_done());
+    if (only_planner_hears_traffic(context_)) gossiper_.pass_on_forecast(view);
     hosts += drain.hosts.size();
   }
   for (const auto& name : fleet.unfinished_migrations()) raise(name, reports_.of_migration(name).percent_done);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "control/cluster/membership.h"
+#include "control/hosts/gossiper.h"
 #include "control/state/context.h"
 #include "control/status/views.h"
 
@@ -12,7 +13,7 @@ namespace baton::control {
 
 class ProgressBoard {
  public:
-  ProgressBoard(Context& context, const Membership& membership, const Reports& reports, const Views& views);
+  ProgressBoard(Context& context, const Membership& membership, const Reports& reports, const Views& views, Gossiper& gossiper);
 
   void start() { alarm_.ring_soon(); }
 
@@ -24,6 +25,7 @@ class ProgressBoard {
   const Membership& membership_;
   const Reports& reports_;
   const Views& views_;
+  Gossiper& gossiper_;
   bool writing_ = false;
   Alarm alarm_;
 };

@@ -21,8 +21,8 @@ class Views {
 
   static v1::Host::State state_of(const Host& host);
   v1::Vm::State state_of(const Vm& vm) const;
-  // Of an unfinished drain, by what this controller has heard. What the API shows is from the ProgressBoard.
-  double count_percent_done(const Drain& drain) const;
+  // Of an unfinished drain, by what this controller has heard. The API shows the ProgressBoard's percentage instead.
+  const v1::Drain& recent_count(const Drain& drain) const;
   // The answer to a dry run of this drain. `landing` has the VMs that are yet to reach its hosts from others.
   v1::Drain rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const;
   // The last record of a drain that has nothing more to try: FINISHED if every VM moved, and otherwise INCOMPLETE.
@@ -55,7 +55,6 @@ class Views {
   std::string wait_of(const Migration& migration, const Vm& vm) const;
   cluster::DrainRecord last_record(const Drain& drain) const;
   const v1::Drain& recount(const Drain& drain) const;
-  const v1::Drain& recent_count(const Drain& drain) const;
   void count_host(const Host& host, const Drain& drain, Census& census) const;
   std::string wait_of(const Drain& drain, const Census& census) const;
 

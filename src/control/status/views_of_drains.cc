@@ -268,7 +268,11 @@ const v1::Drain& Views::recount(const Drain& drain) const {
   const double percent =
       (100.0 * census.view.vms_moved() + census.percent_moving) / std::max(census.view.vms_total(), 1U);
   census.view.set_percent_done(std::clamp(percent, fleet_.percent_done(drain.name), kMostPercentUnfinished));
-  census.forecast.write_to(census.view);
+  if (only_planner_hears_traffic(context_) && fleet_.planner().value != context_.options.name) {
+    reports_.add_planners_forecast(census.view);
+  } else {
+    census.forecast.write_to(census.view);
+  }
   if (census.not_due || census.without_room) census.view.clear_seconds_left();
   shorten(census.view);
   census.view.set_waiting_for(wait_of(drain, census));
@@ -279,10 +283,6 @@ const v1::Drain& Views::recount(const Drain& drain) const {
 const v1::Drain& Views::recent_count(const Drain& drain) const {
   const Shown* shown = find(shown_, drain.name);
   return shown && shown->revision == drain.revision && context_.now() < shown->stale_at ? shown->view : recount(drain);
-}
-
-double Views::count_percent_done(const Drain& drain) const {
-  return recent_count(drain).percent_done();
 }
 
 v1::Drain Views::of(const Drain& drain) const {
