@@ -12,6 +12,7 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 
 #include "base/log.h"
@@ -39,12 +40,18 @@ namespace tls = grpc::experimental;
 // its locks and tables then, under their feet. Only the first call to initialise it can say otherwise.
 [[maybe_unused]] const bool kOpenSslOutlivesExit = ::OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1;
 
+std::atomic<const char*> offered_protocol = nullptr;
+
 // gRPC has no setting for these. They halve what a handshake costs a controller, and every check is still made.
 void on_new_tls_session(SSL* session) {
   // Nobody resumes a session, and for each ticket OpenSSL 3.0 parses the caller's certificate again.
   SSL_set_num_tickets(session, 0);
   // An idle connection holds no buffers, and the peer has the authority's certificate already.
   SSL_set_mode(session, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  if (const char* name = offered_protocol) {
+    const std::string list = "\2h2"s + static_cast<char>(std::string_view{name}.size()) + name;
+    SSL_set_alpn_protos(session, reinterpret_cast<const unsigned char*>(list.data()), list.size());
+  }
 }
 
 std::shared_ptr<tls::CertificateProviderInterface> watch(const std::filesystem::path& directory) {
@@ -157,6 +164,10 @@ std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::st
   // gRPC's code for retries aborts if a stream ends with no status, as one can when etcd shuts down.
   if (server_name == kStoreName) arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   return grpc::CreateCustomChannel(address, credentials, arguments);
+}
+
+void also_offer_protocol(const char* name) {
+  offered_protocol = name;
 }
 
 std::string_view certificate_of(const grpc::AuthContext* context) {

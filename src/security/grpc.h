@@ -38,6 +38,10 @@ std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::st
                                        const std::shared_ptr<grpc::ChannelCredentials>& credentials,
                                        grpc::ChannelArguments arguments = {});
 
+// From now on, every TLS connection that this process dials also offers this protocol name, which no server picks.
+// A server can read it before it spends anything on the handshake.
+void also_offer_protocol(const char* name);
+
 // The other end's certificate, as PEM, for as long as `context` lives. Empty without TLS.
 std::string_view certificate_of(const grpc::AuthContext* context);
 // For a client: the server's certificate and those that it sent with it.

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <semaphore>
 
+#include "base/agent_protocol.h"
+
 namespace baton::control {
 namespace {
 
@@ -17,10 +19,10 @@ class TurnstileTest : public ::testing::Test {
   ~TurnstileTest() override { caught_up_.release(1000); }
 
   // Each caller says its number.
-  tcp::socket& call(char number) {
+  tcp::socket& call(char number, const std::string& more = "") {
     tcp::socket& socket = callers_.emplace_back(io_);
     socket.connect({boost::asio::ip::address_v4::loopback(), turnstile_.port()});
-    socket.write_some(boost::asio::buffer(&number, 1));
+    socket.write_some(boost::asio::buffer(number + more));
     return socket;
   }
 
@@ -94,6 +96,16 @@ TEST_F(TurnstileTest, SpendsNoHandshakeOnACallerWhoHasLeft) {
   caught_up_.release();
   EXPECT_EQ(next(), 2);
   EXPECT_EQ(next(200ms), -1);
+}
+
+TEST_F(TurnstileTest, OtherCallersTakeTurnsWithACrowdOfAgents) {
+  for (int i = 0; i < 40; ++i) i % 10 == 5 ? call(2) : call(1, kAgentProtocol);
+  open();
+  for (int turn = 0; turn < 4; ++turn) {
+    EXPECT_EQ(next(), 2);
+    EXPECT_EQ(next(), 1);
+  }
+  EXPECT_EQ(next(), 1);
 }
 
 TEST(Turnstile, SaysSoIfThePortIsTaken) {

@@ -7,6 +7,7 @@
 #include <list>
 #include <mutex>
 
+#include "base/agent_protocol.h"
 #include "baton/cluster_service.grpc.pb.h"
 #include "security/grpc.h"
 
@@ -38,6 +39,7 @@ GrpcPoller::GrpcPoller()
         while (queue_.Next(&tag, &ok)) (*std::unique_ptr<Completion>{static_cast<Completion*>(tag)})(ok);
       }) {
   pthread_setname_np(thread_.native_handle(), "baton-grpc");
+  security::also_offer_protocol(kAgentProtocol);
 }
 
 GrpcPoller::~GrpcPoller() {

@@ -5,6 +5,7 @@
 #include <poll.h>
 
 #include "base/address.h"
+#include "base/agent_protocol.h"
 
 namespace baton::control {
 namespace {
@@ -49,7 +50,9 @@ void Turnstile::open(Server server) {
     for (size_t admitted = 0; !stop.stop_requested();) {
       take_arrivals();
       if (shut_) waiting_.clear();
-      Descriptor connection = next_in_line();
+      if (admitted % kAdmittedAtOnce == 0 && waiting_.size() > kAdmittedAtOnce) classify_callers();
+      Descriptor connection = admitted % 2 == 0 ? next_but_for_agents() : Descriptor{};
+      if (!connection) connection = next_in_line();
       if (!connection) continue;
       server.admit(std::move(connection));
       if (++admitted % kAdmittedAtOnce == 0) server.catch_up();
@@ -69,6 +72,28 @@ void Turnstile::take_arrivals() {
     if (waiting_.size() == kMostWaiting) waiting_.pop_front();
     waiting_.push_back({std::move(connection), Time::clock::now()});
   }
+}
+
+void Turnstile::classify_callers() {
+  std::array<char, 4096> hello{};
+  for (Caller& caller : waiting_) {
+    if (caller.kind != Kind::kYetToSpeak) continue;
+    const ssize_t size = ::recv(caller.connection.get(), hello.data(), hello.size(), MSG_PEEK);
+    if (size <= 0) continue;
+    const bool is_agent = std::string_view(hello.data(), size).find(kAgentProtocol) != std::string_view::npos;
+    caller.kind = is_agent ? Kind::kAgent : Kind::kOther;
+  }
+}
+
+// The newest, since agents of older versions are a crowd that does not say so.
+Descriptor Turnstile::next_but_for_agents() {
+  for (size_t place = waiting_.size(); place-- > 0;) {
+    if (waiting_[place].kind != Kind::kOther) continue;
+    Descriptor connection = std::move(waiting_[place].connection);
+    waiting_.erase(waiting_.begin() + static_cast<ptrdiff_t>(place));
+    if (!has_left(connection)) return connection;
+  }
+  return {};
 }
 
 // In order of arrival, unless the line is long: then everyone would wait until they were just about to give up.

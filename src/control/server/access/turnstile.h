@@ -2,6 +2,9 @@
 //
 // Left to itself, gRPC begins a handshake with everyone at once. In a crowd, each then takes so long that its caller
 // has given up, and the streams that are open, the store's among them, starve meanwhile.
+//
+// Agents say what they are in their first packet. In a crowd, every second turn goes to a caller that does not, so API
+// clients and other controllers need not wait behind the whole fleet.
 #pragma once
 
 #include <atomic>
@@ -37,12 +40,16 @@ class Turnstile {
   void set_shut(bool shut) { shut_ = shut; }
 
  private:
+  enum class Kind : uint8_t { kYetToSpeak, kAgent, kOther };
   struct Caller {
     Descriptor connection;
     Time arrived;
+    Kind kind = Kind::kYetToSpeak;
   };
 
   void take_arrivals();
+  void classify_callers();
+  Descriptor next_but_for_agents();
   Descriptor next_in_line();
 
   boost::asio::io_context io_;
