@@ -6,6 +6,7 @@ baton_library(baton_simulator
   SOURCES alone.cc campaign.cc rollout_trial.cc scenario.cc store_mistake_trial.cc trial.cc
           actors/absences.cc actors/faults.cc actors/liar.cc actors/lost_quorum.cc actors/operator.cc actors/runbook.cc
           actors/rollout_workers.cc actors/store_mistakes.cc actors/storm.cc actors/tenants.cc
+          actors/hedged_reader.cc
           checkers/policy_checker.cc checkers/rollout_checker.cc
           checkers/cap_usage.cc checkers/claim_checker.cc checkers/clock_checker.cc checkers/copy_checker.cc
           checkers/drain_checker.cc checkers/gate_checker.cc checkers/generation_checker.cc checkers/journal_checker.cc

@@ -3,6 +3,7 @@
 
 #include "control/placement/placement.h"
 #include "tests/simulator/actors/absences.h"
+#include "tests/simulator/actors/hedged_reader.h"
 #include "tests/simulator/actors/liar.h"
 #include "tests/simulator/actors/lost_quorum.h"
 #include "tests/simulator/actors/storm.h"
@@ -228,6 +229,7 @@ class Trial {
   Absences absences_{world_, scenario_};
   LostQuorum lost_quorum_{world_, absences_};
   Liar liar_{world_, scenario_};
+  HedgedReader reader_{world_};
 };
 
 }  // namespace

@@ -1,6 +1,8 @@
 // Requests to the API, and writes to guests.
 #include "tests/simulator/actors/operator.h"
 
+#include "tests/simulator/actors/hedged_reader.h"
+
 namespace baton::simulator {
 namespace {
 
@@ -10,10 +12,6 @@ v1::ChangeRequest change_of(const std::string& name) {
   v1::ChangeRequest request;
   request.set_name(name);
   return request;
-}
-
-bool takes_nothing_back(const v1::Migration& earlier, const v1::Migration& later) {
-  return later.attempts() >= earlier.attempts() && (!is_finished(earlier) || later.state() == earlier.state());
 }
 
 }  // namespace

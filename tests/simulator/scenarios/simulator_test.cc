@@ -73,6 +73,7 @@ constexpr std::array kRareBranches = {
     "liar/welcomed",
     "operator/changed a cap",
     "operator/removed a host",
+    "reader/hedged read",
     "record/ARMED to FAILED",
     "record/ASKED to FAILED",
     "record/ASKED to MOVED",

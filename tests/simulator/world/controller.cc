@@ -35,6 +35,7 @@ ControllerRun::ControllerRun(const ControllerSurroundings& around, Node& node, u
              .address = node.name,
              .instance = instance,
              .standbys_from_hosts = around.standby_streams ? 0 : SIZE_MAX,
+             .large_from_hosts = around.standby_streams ? 0 : SIZE_MAX,
              .check_backend_settings = sim::validate_behaviours},
             {*this, *store_, *this, *this}) {}
 
