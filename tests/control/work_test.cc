@@ -95,7 +95,8 @@ class SizedFleet : public Rig {
     };
     add(keys::kHost, cluster::HostRecord{},
         fmt::format("spec {{ name: '{}' rack: '{}' vm_slots: 1 labels {{ key: 'age' value: 'old' }} }} "
-"run: 1 generation: {}", name, rack, generation));
+                    "run: 1 generation: {}",
+                    name, rack, generation));
     add(keys::kVm, cluster::VmRecord{},
         fmt::format("name: '{0}' owner: '{0}' running_run: 1 generation: {1}", name, generation));
     add(keys::kReceipt, cluster::Receipt{}, fmt::format("decided: {0} created {{ order: {0} }}", number));
@@ -151,7 +152,8 @@ TEST(Work, DoesNotGrowWithTheFleet) {
        }},
       {"labels",
        [](SizedFleet& fleet) {
-         EXPECT_TRUE(fleet.call(&Api::set_host_labels, "selector { hosts: 'x9' } set { key: 'fan' value: 'bad' }").ok());
+         EXPECT_TRUE(
+             fleet.call(&Api::set_host_labels, "selector { hosts: 'x9' } set { key: 'fan' value: 'bad' }").ok());
          const std::string old = "labels { key: 'age' value: 'old' }";
          const std::string both = fmt::format("selector {{ {} labels {{ key: 'fan' value: 'bad' }} }}", old);
          EXPECT_EQ(fleet.call(&Api::list_hosts, both)->hosts_size(), 1);

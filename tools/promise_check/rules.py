@@ -297,7 +297,9 @@ def answers_never_go_back(r):
 def outcomes_outlive_a_restore(r):
     """A restore may lose how a migration ended, but never gives it another ending."""
     for seen in grouped(r.listed("ListMigrations"), lambda seen: (seen[1]["name"], seen[1]["created_at"])).values():
-        endings = {item["state"]: call["t0"] for call, item in seen if item["state"] in ("COMPLETED", "RELOCATED", "FAILED")}
+        endings = {
+            item["state"]: call["t0"] for call, item in seen if item["state"] in ("COMPLETED", "RELOCATED", "FAILED")
+        }
         if endings and not r.calm(r.created(seen[0][1]), seen[-1][0]["t1"]):
             yield len(endings) == 1, f"migration {seen[0][1]['name']} ended as {endings}"
 

@@ -62,7 +62,8 @@ void Gossiper::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat
 // They need progress only to show it. The first routine report after another kind may say that a trouble is over.
 void Gossiper::pass_on_to_others(const cluster::Gossip::Report& report, bool urgent) {
   Reporter& reporter = reporters_[report.host()];
-  const bool has_progress = std::ranges::any_of(report.heartbeat().vms(), [](const auto& vm) { return vm.has_progress(); });
+  const bool has_progress =
+      std::ranges::any_of(report.heartbeat().vms(), [](const auto& vm) { return vm.has_progress(); });
   const bool has_turn = has_progress && ++reporter.progress_reports % reports_for_each_heeded(context_.fleet) == 0;
   const bool routine = is_routine(report.heartbeat());
   const bool is_old_news = std::exchange(reporter.was_routine, routine) && routine;

@@ -669,7 +669,8 @@ class Steering {
                                     ? migration().started_at() + to_ms(age())
                                     : label_after(migration().created_at(), record().created(), record().finished()));
     const double percent = reports_.of_migration(migration().name()).percent_done;
-    migration().set_percent_done(has_moved(migration()) ? 100 : std::max(percent, fleet_.percent_done(migration().name())));
+    migration().set_percent_done(has_moved(migration()) ? 100
+                                                        : std::max(percent, fleet_.percent_done(migration().name())));
     if (!record().released_vm()) {
       let_go_of_vm();
       vm_.clear_fallback();

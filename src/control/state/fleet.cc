@@ -348,7 +348,8 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
 
 void Fleet::index(const Host& host, bool present) {
   hosts_by_rack_.set(host.spec().rack(), host.name, present && !host.record.removed());
-  for (const auto& label : host.spec().labels()) hosts_by_label_.set(label.first + "=" + label.second, host.name, present);
+  for (const auto& label : host.spec().labels())
+    hosts_by_label_.set(label.first + "=" + label.second, host.name, present);
 }
 
 const Names& Fleet::hosts_that_may_match(const v1::HostSelector& selector) const {

@@ -168,15 +168,15 @@ const Value* find(const std::map<std::string, Value>& table, const std::string& 
   return found == table.end() ? nullptr : &found->second;
 }
 
-  // In a large fleet a search of a std::map misses the cache at nearly every level. The keys are the map's own.
-  template <typename Row>
-  using Hashed = std::unordered_map<std::string_view, Row*>;
+// In a large fleet a search of a std::map misses the cache at nearly every level. The keys are the map's own.
+template <typename Row>
+using Hashed = std::unordered_map<std::string_view, Row*>;
 
-  template <typename Row>
-  Row* find_in(const Hashed<Row>& rows, const std::string& name) {
-    const auto found = rows.find(name);
-    return found == rows.end() ? nullptr : found->second;
-  }
+template <typename Row>
+Row* find_in(const Hashed<Row>& rows, const std::string& name) {
+  const auto found = rows.find(name);
+  return found == rows.end() ? nullptr : found->second;
+}
 
 // Names, grouped by another name.
 class Index {

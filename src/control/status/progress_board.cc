@@ -14,10 +14,14 @@ constexpr size_t kMostEntries = 20'000;
 
 }  // namespace
 
-ProgressBoard::ProgressBoard(Context& context, const Membership& membership, const Reports& reports, const Views& views, Gossiper& gossiper)
-    : context_(context), membership_(membership), reports_(reports), views_(views), gossiper_(gossiper), alarm_(context.timers, [this] {
-        update();
-      }) {}
+ProgressBoard::ProgressBoard(Context& context, const Membership& membership, const Reports& reports, const Views& views,
+                             Gossiper& gossiper)
+    : context_(context),
+      membership_(membership),
+      reports_(reports),
+      views_(views),
+      gossiper_(gossiper),
+      alarm_(context.timers, [this] { update(); }) {}
 
 // The last record of a migration or a drain has its figure, but another controller may have written a lower one.
 bool ProgressBoard::is_recorded_elsewhere(const std::string& name, double percent) const {

@@ -13,7 +13,8 @@ namespace baton::control {
 
 class ProgressBoard {
  public:
-  ProgressBoard(Context& context, const Membership& membership, const Reports& reports, const Views& views, Gossiper& gossiper);
+  ProgressBoard(Context& context, const Membership& membership, const Reports& reports, const Views& views,
+                Gossiper& gossiper);
 
   void start() { alarm_.ring_soon(); }
 

@@ -27,7 +27,8 @@ void HedgedReader::ask(Controller& controller, const v1::Migration& stored) {
     if (!controller.run()) return;
     v1::GetRequest request;
     request.set_name(stored.name());
-    controller.run()->core().api().get_migration(request, [this, stored](const auto& answer) { check(stored, answer); });
+    controller.run()->core().api().get_migration(request,
+                                                 [this, stored](const auto& answer) { check(stored, answer); });
   });
 }
 

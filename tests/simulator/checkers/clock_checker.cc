@@ -57,7 +57,8 @@ void ClockChecker::on_migration(const v1::Migration& before, const v1::Migration
   Migration& migration = migrations_[after.name()];
   migration.deadline = std::min(migration.deadline, from_ms(after.settings().deadline_ms()));
   if (before.state() == after.state()) return;
-  if (after.state() == v1::Migration::COMPLETED || after.state() == v1::Migration::RELOCATED) migration.completed = world_.now();
+  if (after.state() == v1::Migration::COMPLETED || after.state() == v1::Migration::RELOCATED)
+    migration.completed = world_.now();
   const bool has_just_failed = before.state() <= v1::Migration::RUNNING && after.state() > v1::Migration::RUNNING;
   if (!has_just_failed || after.failure().reason() != v1::REASON_DEADLINE || migration.started == kNever) return;
   const Duration age = world_.now() - migration.started;

@@ -13,7 +13,8 @@
 namespace baton::simulator {
 
 inline bool is_finished(const v1::Migration& migration) {
-  return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::RELOCATED || migration.state() == v1::Migration::FAILED;
+  return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::RELOCATED ||
+         migration.state() == v1::Migration::FAILED;
 }
 
 // The name of the journal that holds the entry with that key.
