@@ -29,6 +29,8 @@ class RedirectionTest : public DrainTest {
     Bytes sent_of_each;
     // In each of the first two seconds.
     uint64_t source_once_sent = 0;
+    // Host b sends whatever the source sends less than it once did.
+    bool neighbour_takes_the_rest = false;
   };
   void keep_reporting(const Traffic& traffic) {
     const Bytes sent = traffic.sent_of_each;
@@ -40,6 +42,11 @@ class RedirectionTest : public DrainTest {
       const uint64_t sending = beat < 20 ? traffic.source_once_sent : traffic.to_n0 + to_n1;
       report.set_bytes_per_s(sending);
       report.set_delivered_bytes(report.delivered_bytes() + sending / 10);
+      if (traffic.neighbour_takes_the_rest) {
+        cluster::Traffic& of_b = host("b").traffic.value();
+        of_b.set_bytes_per_s(traffic.source_once_sent - sending);
+        of_b.set_delivered_bytes(of_b.delivered_bytes() + of_b.bytes_per_s() / 10);
+      }
       host("n0").received_bytes_per_s = traffic.to_n0;
       host("n1").received_bytes_per_s = to_n1;
       for (const cluster::VmRecord& vm : open_attempts()) {
@@ -104,6 +111,12 @@ class RedirectionWithTwoSourcesTest : public RedirectionTest {
  protected:
   void SetUp() override { place_blind(/*from_b=*/2); }
 };
+
+TEST_F(RedirectionWithTwoSourcesTest, AttemptsStayIfTheirSourceHasOnlyLeftItsRacksUplinkToANeighbour) {
+  host("b").traffic.emplace();
+  keep_reporting({.to_n0 = 2 * kSlow, .source_once_sent = kFast, .neighbour_takes_the_rest = true});
+  EXPECT_EQ(open_to("n1"), 11);
+}
 
 TEST_F(RedirectionWithTwoSourcesTest, AttemptsStayForAsLongAsAnotherHostOfTheRackHasAReservation) {
   host("b").traffic.emplace().set_reservation(1);

@@ -21,13 +21,15 @@ constexpr double kPatience = 0.1;
 
 std::vector<const Vm*> Redirector::choose(std::span<const Host* const> sources) {
   std::map<std::string, Arrivals> by_destination;
-  // Where a rack's hosts take turns with reservations, their rates say nothing about destinations.
-  std::set<std::string> taking_turns;
-  for (const Host* source : sources) {
-    if (reports_.of_host(source->name).traffic.reservation() != 0) taking_turns.insert(source->spec().rack());
-  }
-  for (const Host* source : sources) {
-    if (!taking_turns.contains(source->spec().rack())) add_attempts_of(*source, by_destination);
+  std::map<std::string, std::vector<const Host*>> by_rack;
+  for (const Host* source : sources) by_rack[source->spec().rack()].push_back(source);
+  std::erase_if(rack_peaks_, [&](const auto& entry) { return !by_rack.contains(entry.first); });
+  for (const auto& [rack, hosts] : by_rack) {
+    const double share = share_that_uplink_allows(rack, hosts);
+    // Where a rack's hosts take turns with reservations, their rates say nothing about destinations.
+    const auto reserves = [this](const Host* host) { return reports_.of_host(host->name).traffic.reservation() != 0; };
+    if (std::ranges::any_of(hosts, reserves)) continue;
+    for (const Host* host : hosts) add_attempts_of(*host, {share * below_its_peak(*host).bytes_per_s}, by_destination);
   }
 
   std::vector<const Vm*> chosen;
@@ -43,9 +45,30 @@ std::vector<const Vm*> Redirector::choose(std::span<const Host* const> sources) 
   return chosen;
 }
 
+Rate Redirector::below_its_peak(const Host& source) const {
+  const Rate peak = reports_.present_rates().of(source.name, context_.now(), {}).peak;
+  const auto sending = static_cast<double>(reports_.of_host(source.name).traffic.bytes_per_s());
+  return {std::max(peak.bytes_per_s - sending, 0.0)};
+}
+
+// Of what the sources are sending less than they have done. The rest has gone to their neighbours, by their weights,
+// and says nothing about any destination.
+double Redirector::share_that_uplink_allows(const std::string& rack, std::span<const Host* const> sources) {
+  double sending = 0;
+  double below_peaks = 0;
+  for (const Host* source : sources) {
+    sending += reports_.present_rates().of(source->name, context_.now(), {}).mean.bytes_per_s;
+    below_peaks += below_its_peak(*source).bytes_per_s;
+  }
+  Rate& peak = rack_peaks_[rack];
+  peak = std::max(peak, Rate{sending});
+  return std::clamp((peak.bytes_per_s - sending) / std::max(below_peaks, 1.0), 0.0, 1.0);
+}
+
 // Paths that share a bottleneck get about equal rates. So any path could have what the source's fastest has, and
-// whatever the source is sending less than it has done.
-void Redirector::add_attempts_of(const Host& source, std::map<std::string, Arrivals>& by_destination) const {
+// `spare` too.
+void Redirector::add_attempts_of(const Host& source, Rate spare,
+                                 std::map<std::string, Arrivals>& by_destination) const {
   std::map<std::string, Rate> busy_paths;
   Rate fastest;
   for (const Vm* vm : source.vms) {
@@ -57,10 +80,7 @@ void Redirector::add_attempts_of(const Host& source, std::map<std::string, Arriv
     if (report.path_rate.known()) busy_paths[attempt.destination()] = report.path_rate;
     fastest = std::max(fastest, report.path_rate);
   }
-  const cluster::Traffic& traffic = reports_.of_host(source.name).traffic;
-  const Rate peak = reports_.present_rates().of(source.name, context_.now(), {}).peak;
-  const auto sending = static_cast<double>(traffic.bytes_per_s());
-  const double offered = fastest.bytes_per_s + std::max(peak.bytes_per_s - sending, 0.0);
+  const double offered = fastest.bytes_per_s + spare.bytes_per_s;
   for (const auto& [destination, rate] : busy_paths) {
     by_destination[destination].unused.bytes_per_s += offered - rate.bytes_per_s;
   }
