@@ -49,7 +49,7 @@ void on_new_tls_session(SSL* session) {
   // An idle connection holds no buffers, and the peer has the authority's certificate already.
   SSL_set_mode(session, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   if (const char* name = offered_protocol) {
-    const std::string list = "\2h2"s + static_cast<char>(std::string_view{name}.size()) + name;
+    const std::string list = std::string{"\2h2"} + static_cast<char>(std::string_view{name}.size()) + name;
     SSL_set_alpn_protos(session, reinterpret_cast<const unsigned char*>(list.data()), list.size());
   }
 }
