@@ -32,10 +32,12 @@ std::vector<const Vm*> Redirector::choose(std::span<const Host* const> sources) 
     for (const Host* host : hosts) add_attempts_of(*host, {share * below_its_peak(*host).bytes_per_s}, by_destination);
   }
 
+  const Duration elapsed = std::min(context_.now() - std::exchange(chosen_at_, context_.now()), kChangeOver);
+  std::erase_if(pressed_, [&](const auto& entry) { return !by_destination.contains(entry.first); });
   std::vector<const Vm*> chosen;
   for (auto& [name, arrivals] : by_destination) {
     const Host* destination = context_.fleet.host(name);
-    const Rate capacity = destination ? capacity_of(*destination, arrivals.unused) : Rate{};
+    const Rate capacity = destination ? capacity_of(*destination, arrivals.unused, elapsed) : Rate{};
     if (!capacity.known()) continue;
     std::ranges::stable_sort(arrivals.vms, {}, [&](const Vm* vm) { return share_sent(*vm); });
     const auto vm =
@@ -88,13 +90,18 @@ void Redirector::add_attempts_of(const Host& source, Rate spare,
 
 // Unknown unless its link has been found to be full, and it has not received clearly more since. Only a host that would
 // finish late even at its peak is judged at all, so that chance has few occasions to mislead.
-Rate Redirector::capacity_of(const Host& host, Rate unused) {
+Rate Redirector::capacity_of(const Host& host, Rate unused, Duration elapsed) {
   const auto [peak, plateau, received] = placement_.ingress(host);
   const Duration drain = placement_.time_left_in_drains();
-  if (plateau > std::max(scaled(drain, kPatience), kChangeOver)) {
+  const Duration patience = std::max(scaled(drain, kPatience), kChangeOver);
+  // A source's paths differ widely for a moment whenever one of them begins or ends.
+  Duration& pressed = pressed_[host.name];
+  pressed += unused.bytes_per_s > kUnusedOverPeak * peak.bytes_per_s ? elapsed : -elapsed;
+  pressed = std::clamp(pressed, Duration::zero(), 2 * patience);
+  if (plateau > patience) {
     const Rate rate = Rate::of(received, plateau);
     const bool late = peak.time_for(placement_.incoming(host)) > scaled(drain, kMargin);
-    if (late && unused.bytes_per_s > kUnusedOverPeak * peak.bytes_per_s) capacities_[host.name] = rate;
+    if (late && pressed > patience) capacities_[host.name] = rate;
     const Rate* known = find(capacities_, host.name);
     if (known && rate.bytes_per_s > kMargin * known->bytes_per_s) capacities_.erase(host.name);
   }

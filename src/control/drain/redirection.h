@@ -33,7 +33,7 @@ class Redirector {
   Rate below_its_peak(const Host& source) const;
   double share_that_uplink_allows(const std::string& rack, std::span<const Host* const> sources);
   void add_attempts_of(const Host& source, Rate spare, std::map<std::string, Arrivals>& by_destination) const;
-  Rate capacity_of(const Host& host, Rate unused);
+  Rate capacity_of(const Host& host, Rate unused, Duration elapsed);
   bool should_move(const Vm& vm, const Host& destination, Rate capacity) const;
   const Reports::OfMigration& report_on(const Vm& vm) const;
   double share_sent(const Vm& vm) const;
@@ -43,6 +43,9 @@ class Redirector {
   const Placement& placement_;
   // By host: the ingress rate at which its link was found to be full.
   std::map<std::string, Rate> capacities_;
+  // By host: for how long its senders have had far more to give than it takes, less the time that they have not.
+  std::map<std::string, Duration> pressed_;
+  Time chosen_at_;
   // By rack: the most that its sources have sent together.
   std::map<std::string, Rate> rack_peaks_;
 };
