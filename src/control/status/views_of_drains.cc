@@ -92,14 +92,15 @@ void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::W
 // The migrations that may yet take a VM from these hosts of the drain.
 std::vector<std::string> running_from(const Names& hosts, const Drain& drain, const Fleet& fleet) {
   std::vector<std::string> names;
-  for (const std::string& name : fleet.unfinished_migrations()) {
-    const v1::Migration& migration = fleet.migration(name)->stored();
-    const std::string& source = migration.source();
-    if (migration.state() != v1::Migration::RUNNING || !hosts.contains(source) || !drain.hosts.contains(source))
-      continue;
-    // One that has reached another of the drain's hosts is counted there.
-    const Vm* vm = fleet.vm(migration.vm());
-    if (vm && (vm->owner->name == source || !drain.hosts.contains(vm->owner->name))) names.push_back(name);
+  for (const std::string& source : hosts) {
+    if (!drain.hosts.contains(source)) continue;
+    for (const std::string& name : fleet.migrations_of_host(source)) {
+      const v1::Migration& migration = fleet.migration(name)->stored();
+      if (migration.state() != v1::Migration::RUNNING || migration.source() != source) continue;
+      // One that has reached another of the drain's hosts is counted there.
+      const Vm* vm = fleet.vm(migration.vm());
+      if (vm && (vm->owner->name == source || !drain.hosts.contains(vm->owner->name))) names.push_back(name);
+    }
   }
   return names;
 }
@@ -261,7 +262,7 @@ const v1::Drain& Views::recount(const Drain& drain) const {
     }
   }
   for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
-  if (!shown_.contains(drain.name)) {
+  if (shown_.size() > 2 * fleet_.drains().size()) {
     std::erase_if(shown_, [this](const auto& each) { return !fleet_.drain(each.first); });
   }
   Shown& shown = shown_[drain.name];
