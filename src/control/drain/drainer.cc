@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <limits>
 #include <queue>
+#include <ranges>
 
 #include "control/bandwidth/allocator.h"
 #include "control/drain/host_order.h"
@@ -21,8 +22,10 @@ namespace {
 constexpr Duration kTick = 250ms;
 constexpr Duration kLookAtMirrorEvery = 2ms;
 constexpr size_t kStartsInOneTurn = 1024;
-// Planning visits every draining host, so a larger drain is planned less often.
+// Planning visits every host of a drain, so a larger drain is planned less often.
 constexpr Duration kRestForEachHost = 5us;
+// Weights are worked out for all drains together. Among more than this, a new one with no cap waits for the tick.
+constexpr size_t kMostDrainsWeighedAtOnce = 16;
 constexpr double kLeastWeight = 0.05;
 // Scales the weights of a drain while one with a higher priority runs.
 constexpr double kOutranked = 0.25;
@@ -101,6 +104,7 @@ void Drainer::on_planner_changed() {
 void Drainer::end_job(const std::string& name) {
   const auto job = jobs_.extract(name);
   if (!job) return;
+  due_.erase(name);
   for (const auto& [host, source] : job.mapped().sources) jobs_by_host_.set(host, name, false);
 }
 
@@ -115,7 +119,8 @@ void Drainer::on_drain(const Drain& drain) {
     job.sources[host].host = &context_.fleet.hosts().at(host);
     jobs_by_host_.set(host, drain.name, true);
   }
-  weights_due_ = true;
+  plan_soon(drain.name);
+  weights_due_ |= jobs_.size() <= kMostDrainsWeighedAtOnce || drain.stored().limits().cap_bytes_per_s() != 0;
   tick_.ring_within(kTick);
 }
 
@@ -126,7 +131,7 @@ void Drainer::on_migration(const Migration& migration) {
 void Drainer::reconsider(const Host& host) {
   for (const auto& name : jobs_by_host_[host.name]) {
     jobs_.at(name).sources.at(host.name).stale = true;
-    plan_soon();
+    plan_soon(name);
   }
 }
 
@@ -134,11 +139,17 @@ void Drainer::plan_soon() {
   plan_.ring_by(next_plan_);
 }
 
+void Drainer::plan_soon(const std::string& drain) {
+  due_.insert(drain);
+  plan_soon();
+}
+
 void Drainer::tick() {
   if (jobs_.empty()) return;
   tick_.ring_within(kTick);
   for (auto& [name, job] : jobs_) {
     for (auto& [host, source] : job.sources) source.stale |= source.waiting;
+    due_.insert(due_.end(), name);
   }
   redirect_attempts();
   weights_due_ = true;
@@ -157,33 +168,45 @@ void Drainer::redirect_attempts() {
   }
 }
 
-void Drainer::plan() {
-  for (auto next = jobs_.begin(); next != jobs_.end();) {
-    if (const std::string& name = next++->first; !context_.fleet.drain(name)) end_job(name);
-  }
+// The running ones first, and of those the highest priority. It ends the jobs of those that were erased.
+std::vector<const Drain*> Drainer::in_order(const Names& names) {
   std::vector<const Drain*> drains;
-  next_plan_ = context_.now();
-  for (auto& [name, job] : jobs_) {
-    drains.push_back(context_.fleet.drain(name));
-    next_plan_ += kRestForEachHost * job.sources.size();
-    for (auto& [host, source] : job.sources) {
-      if (source.stale) survey(source, *drains.back());
-    }
+  for (const std::string& name : names) {
+    const Drain* drain = context_.fleet.drain(name);
+    drain ? drains.push_back(drain) : end_job(name);
   }
-  if (weights_due_ || jobs_.empty()) publish_demand();
-
   std::ranges::stable_sort(drains, std::greater{}, [](const Drain* drain) {
     return std::pair{is_running(*drain), rank_of(*drain)};
   });
-  if (std::exchange(weights_due_, false)) {
-    publish_weights(drains);
-    publish_bytes_left();
+  return drains;
+}
+
+void Drainer::publish() {
+  const auto names = jobs_ | std::views::keys;
+  const std::vector<const Drain*> drains = in_order({names.begin(), names.end()});
+  publish_demand();
+  publish_weights(drains);
+  publish_bytes_left();
+}
+
+void Drainer::plan() {
+  const std::vector<const Drain*> drains = in_order(std::exchange(due_, {}));
+  next_plan_ = context_.now();
+  for (const Drain* drain : drains) {
+    Job& job = jobs_.at(drain->name);
+    next_plan_ += kRestForEachHost * job.sources.size();
+    for (auto& [host, source] : job.sources) {
+      if (source.stale) survey(source, *drain);
+    }
   }
+  if (jobs_.empty()) publish_demand();
+  if (std::exchange(weights_due_, false)) publish();
   for (const Drain* drain : drains) {
     end_if_out_of_time(jobs_.at(drain->name), *drain);
     if (!is_running(*drain)) continue;
     // Until the watch has brought its cordon, every placement would be refused, and skew those that follow.
     if (context_.fleet.caught_up() < drain->revision) {
+      due_.insert(drain->name);
       plan_.ring_within(kLookAtMirrorEvery);
       continue;
     }
@@ -357,7 +380,7 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
 
   const Bytes mean_left = all_left / std::max<size_t>(senders, 1);
   for (size_t tried = 0; !turns.empty() && below(running, limits.parallel()) && helpers_.planner.may_start();) {
-    if (tried == kStartsInOneTurn) return plan_soon();
+    if (tried == kStartsInOneTurn) return plan_soon(drain.name);
     Source& source = *turns.top();
     turns.pop();
     size_t& in_rack = running_in_rack[source.host->spec().rack()];
@@ -370,6 +393,8 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     }
     if (!source.queue.empty()) turns.push(&source);
   }
+  // The end of any drain's migration or write may let this one go on.
+  if (!turns.empty() && !helpers_.planner.may_start()) due_.insert(drain.name);
 }
 
 // A destination that is chosen later is chosen better, so an attempt is opened only when one of its two ends is about
@@ -407,7 +432,9 @@ bool Drainer::start_next(Source& source, const Drain& drain) {
   source.demand.remove(need);
   helpers_.placement.waiting().remove(need);
   for (const auto& name : jobs_by_host_[source.host->name]) {
-    if (name != drain.name) jobs_.at(name).sources.at(source.host->name).stale = true;
+    if (name == drain.name) continue;
+    jobs_.at(name).sources.at(source.host->name).stale = true;
+    due_.insert(name);
   }
   return true;
 }
@@ -445,7 +472,7 @@ void Drainer::finish_if_done(Job& job, const Drain& drain) {
   // A VM may have been given to one of its hosts just before the drain began. That calls for no survey by itself.
   if (fleet.caught_up() < drain.revision) return;
   for (auto& [host, source] : job.sources) survey(source, drain);
-  if (std::ranges::any_of(job.sources, busy)) return plan_soon();
+  if (std::ranges::any_of(job.sources, busy)) return plan_soon(drain.name);
   // A VM that has left is no longer its old host's, a moment before its migration is recorded as complete.
   for (const std::string& host : drain.hosts) {
     for (const std::string& name : fleet.migrations_of_host(host)) {

@@ -68,11 +68,14 @@ class Drainer : public Fleet::Listener {
 
   void end_job(const std::string& name);
   void plan_soon();
+  void plan_soon(const std::string& drain);
+  std::vector<const Drain*> in_order(const Names& names);
   void plan();
   void tick();
   void redirect_attempts();
   void survey(Source& source, const Drain& drain);
   void survey_idle_vm(Source& source, const Vm& vm, const Drain& drain);
+  void publish();
   void publish_demand();
   void publish_bytes_left();
   void publish_weights(const std::vector<const Drain*>& drains);
@@ -90,6 +93,8 @@ class Drainer : public Fleet::Listener {
   // By drain, for those that are not over.
   std::map<std::string, Job> jobs_;
   Index jobs_by_host_;
+  // The jobs that the next plan() visits. A rollout has up to a thousand, and few of them change between two plans.
+  Names due_;
   bool weights_due_ = false;
   Time next_plan_;
   Alarm plan_;
