@@ -16,8 +16,7 @@ _LOOK_AT_BLOCKED_S = 1
 # A host that only lacked room, or was unreachable, is tried again by itself well within this.
 _BLOCKED_FOR_GOOD_S = 10
 _LARGEST_WINDOW = 10_000
-# One worker takes a host at a time, so a wide window needs several.
-_HOSTS_FOR_EACH_WORKER = 250
+_MOST_TAKEN_AT_ONCE = 64
 
 
 class Rollouts:
@@ -48,7 +47,7 @@ class Rollouts:
             settings=settings,
         )
         await self._call("StartRollout", request)
-        return self._finish(name, self._work(name, 1 + action.max_out // _HOSTS_FOR_EACH_WORKER, maintenance))
+        return self._finish(name, self._work(name, maintenance))
 
     async def _finish(self, name: str, work: Awaitable[None]) -> None:
         await work
@@ -59,22 +58,33 @@ class Rollouts:
     async def _call(self, method: str, request: Any) -> Any:
         return await self._around.api.call(method, request)
 
-    async def _work(self, name: str, workers: int, maintenance: Maintenance) -> None:
+    async def _work(self, name: str, maintenance: Maintenance) -> None:
         async with asyncio.TaskGroup() as tasks:
             operator = tasks.create_task(self._leave_out_blocked_hosts(name))
-            await asyncio.gather(*(self._take_hosts(name, maintenance, tasks) for _ in range(workers)))
+            await self._take_hosts(name, maintenance, tasks)
             operator.cancel()
 
     async def _take_hosts(self, name: str, maintenance: Maintenance, tasks: asyncio.TaskGroup) -> None:
+        """Asks for as many at once as were last said to be ready, less those in hand."""
         etag = await self._around.api.etag()
-        while True:
+        in_hand: set[asyncio.Task[None]] = set()
+
+        async def take() -> Any:
             taken = await self._call("TakeRolloutHost", pb.TakeRolloutHostRequest(rollout=name, etag=etag))
-            if taken.rollout.state >= pb.Rollout.FINISHED:
-                return
-            self.waiting_for = f"; {name} is unfinished: {taken.rollout.waiting_for}"
             if taken.host:
-                tasks.create_task(self._maintain_and_report(name, taken, maintenance))
-            else:
+                in_hand.add(task := tasks.create_task(self._maintain_and_report(name, taken, maintenance)))
+                task.add_done_callback(in_hand.discard)
+            return taken
+
+        wanted = 1
+        while True:
+            answers = await asyncio.gather(*(take() for _ in range(wanted)))
+            rollout = answers[-1].rollout
+            if rollout.state >= pb.Rollout.FINISHED:
+                return
+            self.waiting_for = f"; {name} is unfinished: {rollout.waiting_for}"
+            wanted = min(max(rollout.counts.ready - len(in_hand), 1), _MOST_TAKEN_AT_ONCE)
+            if not any(taken.host for taken in answers):
                 await asyncio.sleep(_POLL_S)
 
     async def _maintain_and_report(self, name: str, taken: Any, maintenance: Maintenance) -> None:
