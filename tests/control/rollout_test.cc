@@ -268,6 +268,18 @@ TEST_F(RolloutTest, AHostWhoseVmFailsToMoveGivesUpItsPlaceUntilItIsResumed) {
   EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
 }
 
+TEST_F(RolloutTest, AHostThatHasReturnedIsNoLongerBlockedThoughTheWindowIsFull) {
+  add_fleet(5, 1, 0);
+  host("h0").go_silent();
+  wait(15s);
+  start("max_hosts: 1");
+  ASSERT_THAT(hosts_in("BLOCKED"), SizeIs(1));
+  host("h0").restart();
+  wait(2s);
+  EXPECT_EQ(shown().counts().ready(), 1);
+  EXPECT_EQ(shown().counts().pending(), 4);
+}
+
 TEST_F(RolloutTest, AHostIsNotReadyWhileItsAgentHoldsAVm) {
   add_fleet(2, 1, 0);
   start("max_hosts: 1");

@@ -161,5 +161,97 @@ TEST(Work, DoesNotGrowWithTheFleet) {
   }
 }
 
+TEST(Work, OfARolloutsHostDoesNotGrowWithTheFleet) {
+  const auto steps_in = [](int size) {
+    SizedFleet fleet{size};
+    fleet.call(&Api::start_rollout, "name: 'r' all_hosts: true limits { max_hosts: 1 }").value();
+    // Until placement has been told of every host.
+    fleet.wait(8s);
+    return fleet.steps_of([](SizedFleet& fleet) {
+      fleet.complete_all();
+      const auto taken = fleet.call(&Api::take_rollout_host, "rollout: 'r'").value();
+      const std::string lease = fmt::format("host: '{}' lease: '{}'", taken.host(), taken.lease());
+      EXPECT_TRUE(fleet.call(&Api::report_rollout_host, "rollout: 'r' state: DONE " + lease).ok());
+      fleet.wait(500ms);
+      EXPECT_EQ(fleet.call(&Api::list_rollout_hosts, "states: EMPTYING")->hosts_size(), 1);
+    });
+  };
+  EXPECT_LT(steps_in(kLarge), steps_in(kSmall) + (kLarge - kSmall) / 4);
+}
+
+// A rollout whose window is full. Half of its hosts wait for a migration that never ends, and workers hold the others.
+class SizedWindow : public Rig {
+ public:
+  static constexpr int kHosts = 400;
+
+  explicit SizedWindow(int window) {
+    start_controllers(2);
+    for (int i = 0; i < kHosts; ++i) add_host(name_of(i), {.rack = name_of(i), .labels = {{"old", "yes"}}});
+    for (int i = 0; i < kHosts / 4; ++i) add_host("spare-" + name_of(i));
+    for (int i = 0; i < kHosts; ++i) {
+      if (i < window / 2 || (i >= window && i < window + 20)) add_vm("vm-" + name_of(i), name_of(i));
+    }
+    call(&Api::start_rollout, "name: 'r' selector { labels { key: 'old' value: 'yes' } } " +
+                                  fmt::format("limits {{ max_hosts: {} }}", window))
+        .value();
+    wait(5s);
+    for (int i = 0; i < window / 2; ++i) take();
+    for (const cluster::VmRecord& vm : open_attempts()) stuck_.insert(vm.name());
+    EXPECT_EQ(stuck_.size(), window / 2);
+  }
+
+  // Beyond those of as long a rest.
+  int64_t steps_for_one_more_host() {
+    const int64_t resting = steps_of([] {});
+    int64_t sum = steps_of([this] { report(); }) - resting;
+    std::vector<cluster::VmRecord> moving = open_attempts();
+    std::erase_if(moving, [this](const cluster::VmRecord& vm) { return stuck_.contains(vm.name()); });
+    EXPECT_THAT(moving, testing::SizeIs(1));
+    sum += steps_of([&] { complete(moving.at(0).name()); }) - resting;
+    return sum + steps_of([this] { take(); }) - resting;
+  }
+
+ private:
+  void TestBody() override {}
+
+  static std::string name_of(int number) { return fmt::format("h{:03}", number); }
+  void take() {
+    held_ = call(&Api::take_rollout_host, "rollout: 'r'").value();
+    EXPECT_NE(held_.host(), "");
+  }
+  void report() {
+    const std::string lease = fmt::format("host: '{}' lease: '{}'", held_.host(), held_.lease());
+    call(&Api::report_rollout_host, "rollout: 'r' state: DONE " + lease).value();
+  }
+  int64_t steps_of(const std::function<void()>& work) {
+    const size_t before = steps;
+    const Time end = queue.now() + 2s;
+    work();
+    queue.run_until(end);
+    return static_cast<int64_t>(steps - before);
+  }
+
+  Names stuck_;
+  v1::TakeRolloutHostResponse held_;
+};
+
+TEST(Work, OfARolloutsHostDoesNotGrowWithTheWindow) {
+  constexpr int kNarrow = 40;
+  constexpr int kWide = 360;
+  const auto steps_in = [](int size) {
+    constexpr int kRounds = 8;
+    SizedWindow window{size};
+    int64_t sum = 0;
+    for (int i = 0; i < kRounds; ++i) sum += window.steps_for_one_more_host();
+    return sum / kRounds;
+  };
+  const int64_t few = steps_in(kNarrow);
+  const int64_t many = steps_in(kWide);
+  RecordProperty("steps", fmt::format("{} and {}", few, many));
+  // A single walk over the window would take all of that difference.
+  EXPECT_LT(many, few + (kWide - kNarrow) / 2);
+  EXPECT_GT(few, 0);
+}
+
 }  // namespace
 }  // namespace baton::control

@@ -165,24 +165,6 @@ void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& reque
       [&parts](const auto& names) { return rollout_of_receipt(parts, names[0]); });
 }
 
-// READY is what the planner last saw, so safety is checked again here. The search begins at a host that `draw` picks,
-// so that workers who ask at once do not all try for the same.
-const Host* host_to_take(const Parts& parts, const Rollout& rollout, uint64_t draw = 0) {
-  const Names& ready = rollout.hosts_in[RolloutHost::READY];
-  if (rollout.state() != v1::Rollout::RUNNING || ready.empty()) return nullptr;
-  auto next = std::next(ready.begin(), static_cast<ptrdiff_t>(draw % ready.size()));
-  for (size_t left = ready.size(); left > 0; --left) {
-    if (next == ready.end()) next = ready.begin();
-    const std::string& name = *next++;
-    const RolloutStep& step = rollout.step(name);
-    if (lease_left(step, parts.context.clock) > 0s) continue;
-    const Host& host = parts.context.fleet.hosts().at(name);
-    if (!has_cordon(host, step.record.drain())) continue;
-    if (reboot_hazard(host, parts.context, parts.reports) == RebootHazard::kNone) return &host;
-  }
-  return nullptr;
-}
-
 absl::Status clock_is_unset() {
   return ask_again("this controller has just started, and cannot time a lease yet; repeat the call");
 }
@@ -194,7 +176,7 @@ absl::StatusOr<Calls::Write> plan_take(Parts& parts, const Caller& caller, const
   if (!rollout) return not_found("rollout", request.rollout());
   if (const auto seen = revision_seen(request.etag(), context); !seen.ok()) return seen.status();
   if (!context.clock.is_set()) return clock_is_unset();
-  const Host* host = host_to_take(parts, *rollout, context.new_id());
+  const Host* host = parts.ready_hosts.choose(*rollout, context.new_id());
   if (!host) return Calls::Write{.about = {rollout->name}, .detail = "no host was ready"};
 
   cluster::RolloutStepRecord step = rollout->step(host->name).record;
@@ -211,6 +193,8 @@ absl::StatusOr<Calls::Write> plan_take(Parts& parts, const Caller& caller, const
                      .detail = step.worker(),
                      .decides = {step_of(*rollout, host->name)}};
   put_step(write.transaction, *rollout, host->name, step);
+  parts.ready_hosts.on_offer(*host);
+  write.afterwards = [&parts, host](const store::Outcome&) { parts.ready_hosts.on_outcome(*host); };
   return write;
 }
 
@@ -368,7 +352,9 @@ void Api::list_rollout_hosts(v1::ListRolloutHostsRequest request, Reply<v1::List
       bytes.count(*response.add_hosts() = views_of(parts_).host(*rollout, name));
       return true;
     };
-    response.set_next_page_token(fill_page(rollout->members, request.page(), add, bytes));
+    const bool one_state = request.states_size() == 1 && RolloutHost::State_IsValid(request.states(0));
+    response.set_next_page_token(one_state ? fill_page(rollout->hosts_in[request.states(0)], request.page(), add, bytes)
+                                           : fill_page(rollout->members, request.page(), add, bytes));
     return response;
   });
 }
@@ -398,7 +384,7 @@ void Api::take_rollout_host(const Caller& caller, v1::TakeRolloutHostRequest req
     // Idle workers ask often, so a call that finds nothing leaves no receipt.
     const Fleet& fleet = parts_.context.fleet;
     const Rollout* rollout = fleet.rollout(request.rollout());
-    if (rollout && !fleet.receipts().contains(request.idempotency_key()) && !host_to_take(parts_, *rollout))
+    if (rollout && !fleet.receipts().contains(request.idempotency_key()) && !parts_.ready_hosts.choose(*rollout))
       return reply(answer_take(parts_, rollout->name, ""));
     parts_.calls.change(
         {caller, "TakeRolloutHost", request}, reply,

@@ -61,11 +61,11 @@ Placement::Choice Placement::choose(const Wish& wish) const {
 
 // What stays in its rack crosses no uplink. That is worth a slightly busier host.
 const Host* Placement::neighbour_as_good_as(const Candidate& best, const Search& wish) const {
-  const Seat& rival = seats_.at(best.host->name);
+  const Seat& rival = seats_.at(best.host);
   const auto* hosts = wish.source ? find(rival.kind->racks, wish.source->spec().rack()) : nullptr;
   int patience = kPatience;
   const Candidate neighbour = hosts ? best_in_rack(*hosts, wish, patience) : Candidate{};
-  if (!neighbour.is_as_harmless_as(best)) return nullptr;
+  if (!neighbour.is_as_harmless_as(best) || neighbour.cost.devices_left > best.cost.devices_left) return nullptr;
   const double leeway = (wish.size * kVmsOfLeewayInARack).real();
   return neighbour.cost.host_load <= best.cost.host_load + leeway ? neighbour.host : nullptr;
 }
@@ -73,16 +73,16 @@ const Host* Placement::neighbour_as_good_as(const Candidate& best, const Search&
 // A source with many attempts under way does better to use the links that it has. That loads the destinations less
 // evenly, so it is done only while there are enough VMs left to even them out again.
 const Host* Placement::acquaintance_as_good_as(const Candidate& best, const Search& wish) const {
-  const Seat* source = wish.source ? find(seats_, wish.source->name) : nullptr;
+  const Seat* source = seat_of(wish.source);
   if (!source || source->acquaintances.size() < kLinksEnough) return nullptr;
-  const Seat& rival = seats_.at(best.host->name);
+  const Seat& rival = seats_.at(best.host);
   const size_t waiting = reserves_.waiting.by_requirements()[wish.need.requirements];
   const size_t vms_ahead = std::min(waiting / (2 * rival.kind->hosts), kMostVmsAhead);
   if (vms_ahead == 0) return nullptr;
   const double leeway = (wish.size * vms_ahead).real();
 
   for (const Host* host : std::span(source->acquaintances).first(kLinksEnough - kDestinationsRemembered)) {
-    const Seat& seat = seats_.at(host->name);
+    const Seat& seat = seats_.at(host);
     if (seat.kind != rival.kind || seat.free_slots == 0 || seat.incoming.none()) continue;
     if (!assess(seat, wish).is_as_harmless_as(best)) continue;
     const Rack& rack = racks_.at(seat.rack);
@@ -107,7 +107,7 @@ Placement::Candidate Placement::best_of_kind(const Kind& kind, const Search& wis
   }
   if (patience == 0) {
     open_.sample(*kind.offer, wish.need, kLookAt, [&](const Room& room) {
-      const Candidate candidate = assess(seats_.at(room.host->name), wish);
+      const Candidate candidate = assess(seats_.at(room.host), wish);
       if (!candidate.host) return false;
       best.keep_better(with_rack_load(candidate, wish));
       return !candidate.cost.doubts.any();
@@ -172,10 +172,12 @@ Placement::Candidate Placement::assess(const Seat& seat, const Search& wish) con
   const Reserves::Loss loss = Reserves::loss(wish.shortages, seat.room, wish.need);
   const double load = seat.rank.load + (wish.size * (1 + repeats + charge_in_vms(loss.to_others))).real() / seat.width;
   const double late = late_load(seat, wish);
+  static const bool kBestFit = std::getenv("BATON_BEST_FIT") != nullptr;
+  const bool by_load = wish.source && !kBestFit;
   const Cost cost{.doubts = failures_.doubts_about(*host, wish),
                   .loss_to_waiting = loss.to_waiting,
-                  .loss_to_others = wish.source ? 0 : loss.to_others,
-                  .devices_left = wish.source ? 0 : devices_left(seat.room, wish.need),
+                  .loss_to_others = by_load ? 0 : loss.to_others,
+                  .devices_left = by_load ? 0 : devices_left(seat.room, wish.need),
                   .host_load = std::max(load, late)};
   return {host, cost, late, loss.to_others};
 }
@@ -200,7 +202,7 @@ double Placement::late_load(const Seat& seat, const Wish& wish) const {
 
 const std::vector<const Host*>& Placement::recent_destinations(const Wish& wish) const {
   static const std::vector<const Host*> kNone;
-  const Seat* seat = wish.source ? find(seats_, wish.source->name) : nullptr;
+  const Seat* seat = seat_of(wish.source);
   return seat ? seat->sent_to : kNone;
 }
 
@@ -213,7 +215,7 @@ bool Placement::awaits_a_rival(const Wish& wish) const {
 v1::Reason Placement::why_nowhere(const Wish& wish) const {
   if (awaited_.find(wish.need, [&](const Host& host) { return wish.always_excludes(host); })) return v1::REASON_NONE;
   if (awaits_a_rival(wish)) return v1::REASON_NONE;
-  const Seat* own = wish.source ? find(seats_, wish.source->name) : nullptr;
+  const Seat* own = seat_of(wish.source);
   size_t eligible = 0;
   for (const auto& [offer, kind] : kinds_) {
     const bool has_source = own && own->kind == &kind;
@@ -230,7 +232,7 @@ v1::Failure Placement::explain(const Wish& wish) const {
   v1::Failure failure;
   failure.set_reason(v1::REASON_NO_CAPACITY);
   if (const Host* absent = absent_host_for(wish)) {
-    const bool for_long = seats_.at(absent->name).long_absent;
+    const bool for_long = seats_.at(absent).long_absent;
     failure.set_detail(
         fmt::format("the only room is on host {}, which {}", absent->name,
                     for_long ? "has been unreachable for over " + to_string(kLongestAbsence) : "is unreachable"));
@@ -247,7 +249,7 @@ v1::Failure Placement::explain(const Wish& wish) const {
 
 v1::Failure Placement::explain(const Host& host, const Need& need) const {
   const Offer offer = Offer::of(host.spec());
-  const Room room{&host, &offer, seats_.at(host.name).room.free};
+  const Room room{&host, &offer, seats_.at(&host).room.free};
   if (!fits(room, need)) return does_not_fit(room, need);
   v1::Failure failure;
   failure.set_reason(v1::REASON_NO_CAPACITY);
@@ -257,7 +259,7 @@ v1::Failure Placement::explain(const Host& host, const Need& need) const {
 }
 
 bool Placement::has_room_for_two_vms(const Host& host) const {
-  const Seat& seat = seats_.at(host.name);
+  const Seat& seat = seats_.at(&host);
   return seat.room.counts_only_slots() && seat.free_slots >= 2;
 }
 
@@ -276,19 +278,19 @@ Duration Placement::time_to_send(const Host& source, Bytes bytes) const {
 }
 
 Duration Placement::time_to_receive(const Host& host, Bytes more) const {
-  const Seat& seat = seats_.at(host.name);
+  const Seat& seat = seats_.at(&host);
   return time_for(seat.incoming + more, seat.width);
 }
 
 bool Placement::is_running_dry(const Host& host, Duration lead) const {
   // A second VM fills the link while the first waits for its devices, or for its source.
   constexpr int kFewestArriving = 2;
-  if ((host.unsettled + seats_.at(host.name).held).slots < kFewestArriving) return true;
+  if ((host.unsettled + seats_.at(&host).held).slots < kFewestArriving) return true;
   return intakes_.unit().known() && time_to_receive(host, {}) < lead;
 }
 
 Duration Placement::time_to_send(const Host& source) const {
-  const Seat* seat = find(seats_, source.name);
+  const Seat* seat = seat_of(&source);
   return seat ? time_to_send(source, seat->unsent) : Duration::zero();
 }
 
@@ -310,7 +312,7 @@ const Host* Placement::absent_host_for(const Wish& wish) const {
 }
 
 Placement::Choice Placement::consider(const Host& host, const Need& need) const {
-  const Seat& seat = seats_.at(host.name);
+  const Seat& seat = seats_.at(&host);
   const bool compatible =
       seat.kind ? need.requirements.met_by(*seat.room.offer) : need.requirements.met_by(Offer::of(host.spec()));
   if (!compatible) return {.reason = v1::REASON_INCOMPATIBLE};

@@ -64,8 +64,8 @@ class Placement : public Fleet::Listener {
   bool has_room_for_two_vms(const Host& host) const;
   const HostFailures& failures() const { return failures_; }
   Intakes::Ingress ingress(const Host& host) const { return intakes_.ingress(host.name); }
-  Bytes incoming(const Host& host) const { return seats_.at(host.name).incoming; }
-  double width(const Host& host) const { return seats_.at(host.name).width; }
+  Bytes incoming(const Host& host) const { return seats_.at(&host).incoming; }
+  double width(const Host& host) const { return seats_.at(&host).width; }
   // It has hardly any VMs on their way to it, or will have them all within `lead`.
   bool is_running_dry(const Host& host, Duration lead) const;
 
@@ -94,7 +94,7 @@ class Placement : public Fleet::Listener {
   // The VMs that drains have yet to place. Room that they cannot do without is kept for them.
   Demand& waiting() { return reserves_.waiting; }
   // What a draining host's open attempts have yet to send.
-  void set_unsent(const Host& source, Bytes bytes) { seats_[source.name].unsent = bytes; }
+  void set_unsent(const Host& source, Bytes bytes) { seats_[&source].unsent = bytes; }
   // All that each draining host has yet to send. This also catches up with changes to declared capacities.
   void set_bytes_left(std::span<const std::pair<const Host*, Bytes>> sources);
 
@@ -229,6 +229,8 @@ class Placement : public Fleet::Listener {
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_report_about(const Host& host);
   void remember_destination(const Host& source, const Host& host);
+  // Null for no host, or one that has not been counted.
+  const Seat* seat_of(const Host* host) const;
   void recount(const Host& host);
   Bytes bytes_on_their_way(const Host& host) const;
   void count(const Seat& seat, bool present);
@@ -257,7 +259,7 @@ class Placement : public Fleet::Listener {
   HostFailures failures_;
   std::map<Offer, Kind> kinds_;
   std::map<std::string, Rack> racks_;
-  std::map<std::string, Seat> seats_;
+  std::unordered_map<const Host*, Seat> seats_;
   // The hosts that take VMs now; those that would, but for a cordon; and those that may have more room by themselves,
   // with all that they may have, and with what they will have if all goes well.
   RoomIndex open_;

@@ -48,7 +48,7 @@ void Placement::give_up_on_absent_hosts(const ClusterClock& clock) {
   for (const std::string& name : fleet_.unreachable_hosts()) {
     const cluster::HostRecord& record = fleet_.host(name)->record;
     const bool long_absent = record.unreachable() && clock.since(record.reachability_changed_at()) > kLongestAbsence;
-    Seat& seat = seats_.at(name);
+    Seat& seat = seats_.at(fleet_.host(name));
     if (std::exchange(seat.long_absent, long_absent) != long_absent) index_room(seat);
   }
 }
@@ -74,7 +74,7 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
 
 // Reports only move a host a little within the indexes, so among thousands of migrations most are passed over.
 void Placement::on_report_about(const Host& host) {
-  size_t& reports = seats_[host.name].reports_passed_over;
+  size_t& reports = seats_[&host].reports_passed_over;
   if (++reports < reports_for_each_heeded(fleet_)) return;
   reports = 0;
   recount(host);
@@ -85,7 +85,7 @@ void Placement::set_bytes_left(std::span<const std::pair<const Host*, Bytes>> so
   if (sources.empty()) return void(time_left_in_drains_ = {});
   if (std::exchange(widths_are_stale_, false)) {
     for (const auto& [name, host] : fleet_.hosts()) intakes_.on_declared_link(payload_of(fleet_.link_capacity(host)));
-    for (const auto& [name, seat] : seats_) recount(fleet_.hosts().at(name));
+    for (const auto& [name, host] : fleet_.hosts()) recount(host);
   }
   Bytes all;
   Duration longest{};
@@ -114,7 +114,7 @@ Bytes Placement::bytes_on_their_way(const Host& host) const {
 HoldId Placement::hold(const std::string& vm, const Host& host, const Resources& resources, Bytes incoming,
                        const Host* source) {
   if (const Hold* kept = kept_for({.vm = vm}); kept && kept->host == &host) stop_keeping_room(vm);
-  Seat& seat = seats_[host.name];
+  Seat& seat = seats_[&host];
   seat.held += resources;
   seat.held_bytes += incoming;
   seat.chosen = racks_[host.spec().rack()].chosen = ++choices_;
@@ -124,10 +124,10 @@ HoldId Placement::hold(const std::string& vm, const Host& host, const Resources&
 }
 
 void Placement::remember_destination(const Host& source, const Host& host) {
-  auto& sent_to = seats_[source.name].sent_to;
+  auto& sent_to = seats_[&source].sent_to;
   if (sent_to.size() == kDestinationsRemembered) sent_to.erase(sent_to.begin());
   sent_to.push_back(&host);
-  auto& acquaintances = seats_[source.name].acquaintances;
+  auto& acquaintances = seats_[&source].acquaintances;
   std::erase(acquaintances, &host);
   if (acquaintances.size() == kLinksEnough) acquaintances.erase(acquaintances.begin());
   acquaintances.push_back(&host);
@@ -136,7 +136,7 @@ void Placement::remember_destination(const Host& source, const Host& host) {
 void Placement::release(const HoldId& id) {
   const auto hold = holds_.extract(id);
   if (!hold) return;
-  Seat& seat = seats_[hold.mapped().host->name];
+  Seat& seat = seats_[hold.mapped().host];
   seat.held -= hold.mapped().resources;
   seat.held_bytes -= hold.mapped().incoming;
   on_host_load(*hold.mapped().host);
@@ -181,6 +181,11 @@ void Placement::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*
   }
 }
 
+const Placement::Seat* Placement::seat_of(const Host* host) const {
+  const auto seat = seats_.find(host);
+  return seat == seats_.end() ? nullptr : &seat->second;
+}
+
 Placement::Kind& Placement::kind_of(const Host& host) {
   Offer offer = Offer::of(host.spec());
   offer.maintenance = host.maintenance;
@@ -190,7 +195,7 @@ Placement::Kind& Placement::kind_of(const Host& host) {
 }
 
 void Placement::recount(const Host& host) {
-  Seat& seat = seats_[host.name];
+  Seat& seat = seats_[&host];
   count(seat, false);
   const Kind* const earlier_kind = seat.kind;
   const std::string earlier_rack = seat.rack;

@@ -145,7 +145,7 @@ Placement::Unplaced Placement::rehearse(const Names& hosts, const Names& landing
   Rests rests;
   for (const auto& [offer, kind] : kinds_) rests[&offer] = {kind.hosts, kind.free_slots};
   for (const auto& name : hosts) {
-    const Seat& seat = seats_.at(name);
+    const Seat& seat = seats_.at(fleet_.host(name));
     if (!seat.kind || seat.cordoned) continue;
     rests[seat.room.offer].hosts -= 1;
     rests[seat.room.offer].free_slots -= seat.free_slots;

@@ -1,4 +1,5 @@
-// A pass visits the hosts in the window and a bounded number of those that wait, whatever the size of the fleet.
+// A pass visits the hosts that something has happened to, and a bounded number of others, whatever the size of the
+// fleet and of the window.
 #include "control/rollout/reconciler.h"
 
 #include "control/drain/start.h"
@@ -13,10 +14,12 @@ namespace {
 
 using v1::RolloutHost;
 
-// A host waits for a pass at each of its steps. A pass visits the whole window, so a wider one has fewer.
 constexpr Duration kShortestRest = 10ms;
-constexpr Duration kRestForEachHost = 250us;
 constexpr Duration kLongestRest = 250ms;
+// After a search, for each host that it had to rehearse. That takes about a tenth of this.
+constexpr Duration kRestForEachHost = 250us;
+// Of each state. Nothing announces that an agent's word has grown too old, so the window is also visited in turn.
+constexpr size_t kSweptAtOnce = 16;
 // At four keys a host, that is within the 128 operations that a stock etcd allows.
 constexpr size_t kMostBegunAtOnce = 24;
 constexpr size_t kMostErasedAtOnce = 100;
@@ -25,15 +28,15 @@ constexpr size_t kMostLookedAt = 256;
 constexpr size_t kMostTriedInVain = 32;
 // At a few migrations each, that is about the fleet's default limit.
 constexpr size_t kMostEmptying = 1000;
+constexpr char kFenced[] = "it is fenced";
+constexpr char kUnreachable[] = "it is unreachable";
 
 size_t left_of(size_t limit, size_t used) {
   return limit - std::min(limit, used);
 }
 
-// `sorted` is not empty.
-auto next_in_turn(const auto& sorted, const std::string& last) {
-  const auto next = sorted.upper_bound(last);
-  return next == sorted.end() ? sorted.begin() : next;
+bool has_unplaced_vms(const Host& host) {
+  return std::ranges::any_of(host.vms, [&](const Vm* vm) { return host_to_run(vm->record) == host.name; });
 }
 
 std::string why_left_behind(const v1::Drain& drain) {
@@ -50,40 +53,73 @@ RolloutReconciler::RolloutReconciler(Context& context, Helpers helpers)
 }
 
 void RolloutReconciler::on_rollout() {
+  reviews_whole_window_ = true;
+  alarm_.ring_by(next_pass_);
+}
+
+void RolloutReconciler::on_drain(const Drain& drain) {
+  if (drain.hosts.size() == 1) reconsider(context_.fleet.hosts().at(*drain.hosts.begin()));
+}
+
+void RolloutReconciler::reconsider(const Host& host) {
+  if (host.cordoned()) review_soon(host);
+}
+
+void RolloutReconciler::review_soon(const Host& host) {
+  if (context_.fleet.rollouts().empty() || !helpers_.membership.planning()) return;
+  to_review_.insert(&host);
   alarm_.ring_by(next_pass_);
 }
 
 void RolloutReconciler::pass() {
   const Fleet& fleet = context_.fleet;
-  if (fleet.rollouts().empty()) return last_host_by_rack_.clear();
+  if (fleet.rollouts().empty()) return void(queue_ = {});
   alarm_.ring_within(kLongestRest);
-  next_pass_ = context_.now() + kLongestRest;
-  if (!helpers_.membership.planning() || !fleet.ready()) return;
-  int64_t out = 0;
-  for (const auto& [name, rollout] : fleet.rollouts()) {
-    out += static_cast<int64_t>(rollout.hosts_out());
+  next_pass_ = context_.now() + kShortestRest;
+  if (!helpers_.membership.planning() || !fleet.ready()) return void(reviews_whole_window_ = true);
+  if (std::exchange(reviews_whole_window_, false)) {
+    unplaced_.clear();
+    sweep(fleet.hosts().size());
   }
-  next_pass_ = context_.now() + std::clamp(kRestForEachHost * out, kShortestRest, kLongestRest);
-  // Nothing but a pass notices that a host has become safe to reboot.
-  const auto is_emptying = [](const auto& entry) { return !entry.second.hosts_in[RolloutHost::EMPTYING].empty(); };
-  if (in_flight_ > 0 || std::ranges::any_of(fleet.rollouts(), is_emptying)) alarm_.ring_by(next_pass_);
-  if (in_flight_ > 0) return;
+  if (context_.now() >= next_sweep_) sweep(kSweptAtOnce);
+  for (const Host* host : std::exchange(to_review_, {})) {
+    unplaced_.erase(host->name);
+    for (const auto& [name, rollout] : fleet.rollouts()) review(rollout, *host);
+  }
   for (const auto& [name, rollout] : fleet.rollouts()) {
-    if (rollout.revision == 0) continue;
-    for (const auto state : {RolloutHost::EMPTYING, RolloutHost::READY}) {
-      for (const std::string& host : rollout.hosts_in[state]) review(rollout, fleet.hosts().at(host));
-    }
-    if (rollout.is_over()) erase_if_old(rollout);
-    if (rollout.state() != v1::Rollout::RUNNING) continue;
+    if (rollout.revision == 0 || rollout.state() != v1::Rollout::RUNNING || writing_.contains(nullptr)) continue;
     begin_hosts(rollout);
     finish_if_done(rollout);
+  }
+  for (const auto& [name, rollout] : fleet.rollouts()) {
+    if (rollout.is_over() && !writing_.contains(nullptr)) erase_if_old(rollout);
+  }
+}
+
+void RolloutReconciler::sweep(size_t most) {
+  next_sweep_ = context_.now() + kLongestRest;
+  for (const auto& [name, rollout] : context_.fleet.rollouts()) {
+    for (const auto state : {RolloutHost::EMPTYING, RolloutHost::READY, RolloutHost::BLOCKED}) {
+      const Names& hosts = rollout.hosts_in[state];
+      auto next = hosts.upper_bound(last_swept_[state]);
+      for (size_t left = std::min(hosts.size(), state == RolloutHost::BLOCKED ? kSweptAtOnce : most); left > 0;
+           --left, ++next) {
+        if (next == hosts.end()) next = hosts.begin();
+        to_review_.insert(&context_.fleet.hosts().at(last_swept_[state] = *next));
+      }
+    }
   }
 }
 
 void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   const RolloutStep& step = rollout.step(host.name);
+  const bool is_emptying = step.record.state() == RolloutHost::EMPTYING;
+  if (is_emptying && has_unplaced_vms(host)) unplaced_.insert(host.name);
+  if (rollout.revision == 0 || writing_.contains(&host)) return;
+  if (step.record.state() == RolloutHost::BLOCKED) return unblock_if_mended(rollout, host);
+  if (!is_emptying && step.record.state() != RolloutHost::READY) return;
   // Its drain and its cordon may not have arrived yet.
-  if (context_.fleet.caught_up() < step.revision) return;
+  if (context_.fleet.caught_up() < step.revision) return review_soon(host);
   const Drain* drain = context_.fleet.drain(step.record.drain());
   if (!drain || !has_cordon(host, drain->name))
     return block(rollout, host, "an operator has lifted its cordon", Retry::kOnResume);
@@ -91,7 +127,7 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   if (!step.record.lease().empty()) return;
   if (host.record.removed()) return release(rollout, host, std::nullopt);
   if (rollout.is_over()) return release(rollout, host, cluster::RolloutStepRecord{});
-  if (host.record.fenced()) return block(rollout, host, "it is fenced", Retry::kByItself);
+  if (host.record.fenced()) return block(rollout, host, kFenced, Retry::kByItself);
   const bool emptied = drain->stored().state() == v1::Drain::FINISHED && host.owned == 0;
   if (is_over(drain->stored()) && !emptied)
     return block(rollout, host, why_left_behind(drain->stored()), Retry::kOnResume);
@@ -109,39 +145,45 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
     resumed.set_generation(rollout.record.generation());
     swap_in(transaction, keys::kDrain + drain->name, drain->revision, resumed);
   }
-  if (!transaction.puts.empty()) commit(rollout, std::move(transaction));
+  if (!transaction.puts.empty()) commit(rollout, &host, std::move(transaction));
+}
+
+// Its turn may be far off, and until then it must not be shown with a reason that no longer holds.
+void RolloutReconciler::unblock_if_mended(const Rollout& rollout, const Host& host) {
+  const cluster::RolloutStepRecord& step = rollout.step(host.name).record;
+  if (rollout.is_over() || step.awaits_resume() || !host.up()) return;
+  const bool was_away = step.reason() == kFenced || step.reason() == kUnreachable;
+  if (was_away || helpers_.placement.rehearse({host.name}, {}).empty())
+    release(rollout, host, cluster::RolloutStepRecord{});
 }
 
 void RolloutReconciler::begin_hosts(const Rollout& rollout) {
-  const size_t out = rollout.hosts_out() + hosts_not_back(rollout, context_.fleet).size();
   const size_t most =
-      std::min({left_of(rollout.stored().limits().max_hosts(), out),
+      std::min({left_of(rollout.stored().limits().max_hosts(), rollout.places_taken()),
                 left_of(kMostEmptying, rollout.hosts_in[RolloutHost::EMPTYING].size()), kMostBegunAtOnce});
-  if (most == 0 || context_.now() < next_search_) return;
+  if (most == 0) return;
+  if (context_.now() < next_search_ || context_.fleet.caught_up() < written_at_)
+    return alarm_.ring_by(std::max(next_search_, next_pass_));
   std::vector<const Host*> hosts = next_candidates(rollout, most);
   while (!hosts.empty() && !has_room_for(rollout, hosts)) hosts.resize(hosts.size() / 2);
-  if (!hosts.empty()) return start_drains(rollout, hosts);
   // A search in vain costs the most.
-  next_search_ = context_.now() + kLongestRest;
+  next_search_ = context_.now() + (hosts.empty() ? kLongestRest : kRestForEachHost * std::ssize(unplaced_));
+  if (!hosts.empty()) start_drains(rollout, hosts);
 }
 
 std::vector<const Host*> RolloutReconciler::next_candidates(const Rollout& rollout, size_t most) {
   const uint32_t per_rack = rollout.stored().limits().max_per_rack();
   std::vector<const Host*> hosts;
   std::set<const Host*> looked_at;
-  std::map<std::string, size_t> also_out_in_rack;
-  for (const Host* host : hosts_not_back(rollout, context_.fleet)) ++also_out_in_rack[host->spec().rack()];
+  std::map<std::string, size_t> chosen_in_rack;
   for (size_t looks = 0; looks < kMostLookedAt && hosts.size() < most && !rollout.waiting_by_rack.empty(); ++looks) {
     if (looked_at.size() - hosts.size() == kMostTriedInVain) break;
-    const auto& [rack, waiting] = *next_in_turn(rollout.waiting_by_rack, last_rack_);
-    last_rack_ = rack;
-    if (per_rack != 0 && rollout.hosts_out(rack) + also_out_in_rack[rack] >= per_rack) continue;
-    std::string& name = last_host_by_rack_[rack];
-    name = *next_in_turn(waiting, name);
-    const Host& host = context_.fleet.hosts().at(name);
-    if (!looked_at.insert(&host).second || !can_be_tried(rollout, host)) continue;
+    const std::string& rack = queue_.next_rack(rollout);
+    if (per_rack != 0 && rollout.places_taken(rack) + chosen_in_rack[rack] >= per_rack) continue;
+    const Host& host = queue_.next_host(rollout, context_.fleet);
+    if (!looked_at.insert(&host).second || writing_.contains(&host) || !can_be_tried(rollout, host)) continue;
     hosts.push_back(&host);
-    ++also_out_in_rack[rack];
+    ++chosen_in_rack[rack];
   }
   return hosts;
 }
@@ -164,8 +206,7 @@ bool RolloutReconciler::can_be_tried(const Rollout& rollout, const Host& host) {
 
 // The hosts that are out bring their room back, so until then a lack of it is only a wait.
 void RolloutReconciler::block_if_no_room_will_come(const Rollout& rollout, const Host& host) {
-  if (!host.up())
-    return block(rollout, host, host.record.fenced() ? "it is fenced" : "it is unreachable", Retry::kByItself);
+  if (!host.up()) return block(rollout, host, host.record.fenced() ? kFenced : kUnreachable, Retry::kByItself);
   const Placement::Unplaced unplaced = helpers_.placement.rehearse({host.name}, {});
   for (const auto& [vm, failure] : unplaced) {
     if (rollout.hosts_out() > 0 && failure.reason() != v1::REASON_INCOMPATIBLE) continue;
@@ -174,12 +215,12 @@ void RolloutReconciler::block_if_no_room_will_come(const Rollout& rollout, const
 }
 
 bool RolloutReconciler::has_room_for(const Rollout& rollout, const std::vector<const Host*>& more) const {
-  Names hosts = rollout.hosts_in[RolloutHost::EMPTYING];
+  Names hosts = unplaced_;
+  for (const Host* host : more) hosts.insert(host->name);
   Names landing;
-  for (const Host* host : more) {
-    hosts.insert(host->name);
-    for (const Vm* vm : host->vms) {
-      if (vm->record.attempt().destination() == host->name) landing.insert(vm->name);
+  for (const std::string& name : hosts) {
+    for (const Vm* vm : context_.fleet.host(name)->vms) {
+      if (vm->record.attempt().destination() == name) landing.insert(vm->name);
     }
   }
   return helpers_.spare_room.percent_without(hosts) >= rollout.stored().limits().reserve_percent() &&
@@ -200,7 +241,7 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
     absl::StatusOr<NewDrain> drain =
         plan_drain(request, Caller{"rollout:" + rollout.name}, context_, rollout.record.started_at());
     // There are too many drains for now.
-    if (!drain.ok()) return;
+    if (!drain.ok()) return void(next_search_ = context_.now() + kLongestRest);
     std::ranges::move(drain->transaction.conditions, std::back_inserter(transaction.conditions));
     std::ranges::move(drain->transaction.puts, std::back_inserter(transaction.puts));
     cluster::RolloutStepRecord step;
@@ -208,7 +249,7 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
     step.set_drain(drain->name);
     put_step(transaction, rollout, host->name, step);
   }
-  commit(rollout, std::move(transaction));
+  commit(rollout, nullptr, std::move(transaction));
 }
 
 void RolloutReconciler::block(const Rollout& rollout, const Host& host, const std::string& reason, Retry retry) {
@@ -233,16 +274,15 @@ void RolloutReconciler::release(const Rollout& rollout, const Host& host,
     transaction.conditions.push_back({.key = step_key(rollout, host.name), .revision = step.revision});
     transaction.erases.push_back({step_key(rollout, host.name)});
   }
-  commit(rollout, std::move(transaction));
+  commit(rollout, &host, std::move(transaction));
 }
 
 void RolloutReconciler::finish_if_done(const Rollout& rollout) {
-  if (rollout.hosts_out() > 0 || !rollout.waiting_by_rack.empty()) return;
-  if (!hosts_not_back(rollout, context_.fleet).empty()) return;
+  if (rollout.places_taken() > 0 || !rollout.waiting_by_rack.empty()) return;
   const bool all_done = rollout.hosts_in[RolloutHost::FAILED].empty();
   const cluster::RolloutRecord record =
       last_record(rollout, all_done ? v1::Rollout::FINISHED : v1::Rollout::INCOMPLETE, context_);
-  commit(rollout, {.puts = {{keys::kRollout + rollout.name, record.SerializeAsString()}}});
+  commit(rollout, nullptr, {.puts = {{keys::kRollout + rollout.name, record.SerializeAsString()}}});
 }
 
 // The steps go first, so that a new rollout of this name finds none.
@@ -259,14 +299,19 @@ void RolloutReconciler::erase_if_old(const Rollout& rollout) {
     if (transaction.erases.size() == kMostErasedAtOnce) break;
   }
   if (rollout.steps.empty()) transaction.erases.push_back({keys::kRollout + rollout.name});
-  commit(rollout, std::move(transaction));
+  commit(rollout, nullptr, std::move(transaction));
 }
 
-void RolloutReconciler::commit(const Rollout& rollout, store::Transaction transaction) {
+void RolloutReconciler::commit(const Rollout& rollout, const Host* host, store::Transaction transaction) {
   transaction.conditions.push_back(helpers_.membership.term());
   transaction.conditions.push_back(unchanged(rollout));
-  ++in_flight_;
-  context_.commit(std::move(transaction), [this](const store::Outcome&) { --in_flight_; });
+  writing_.insert(host);
+  context_.commit(std::move(transaction), [this, host](const store::Outcome& outcome) {
+    writing_.erase(host);
+    if (host) return review_soon(*host);
+    if (committed(outcome)) written_at_ = outcome.revision;
+    alarm_.ring_by(next_pass_);
+  });
 }
 
 }  // namespace baton::control

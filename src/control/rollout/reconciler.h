@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "control/cluster/membership.h"
+#include "control/rollout/host_queue.h"
 #include "control/rollout/spare_room.h"
 #include "control/status/views.h"
 
@@ -22,12 +23,24 @@ class RolloutReconciler : public Fleet::Listener {
 
   RolloutReconciler(Context& context, Helpers helpers);
 
+  void on_planner_changed() { on_rollout(); }
+  // Something has changed that bears on whether the host is empty and safe to reboot.
+  void reconsider(const Host& host);
+
  private:
   enum class Retry { kByItself, kOnResume };
 
   void on_rollout() override;
+  void on_rollout_step(const Host& host) override { review_soon(host); }
+  void on_host(const Host& host) override { review_soon(host); }
+  void on_host_load(const Host& host) override { reconsider(host); }
+  void on_drain(const Drain& drain) override;
+
+  void review_soon(const Host& host);
   void pass();
+  void sweep(size_t most);
   void review(const Rollout& rollout, const Host& host);
+  void unblock_if_mended(const Rollout& rollout, const Host& host);
   void begin_hosts(const Rollout& rollout);
   std::vector<const Host*> next_candidates(const Rollout& rollout, size_t most);
   bool can_be_tried(const Rollout& rollout, const Host& host);
@@ -39,17 +52,25 @@ class RolloutReconciler : public Fleet::Listener {
   void release(const Rollout& rollout, const Host& host, const std::optional<cluster::RolloutStepRecord>& next);
   void finish_if_done(const Rollout& rollout);
   void erase_if_old(const Rollout& rollout);
-  void commit(const Rollout& rollout, store::Transaction transaction);
+  // `host` is null for a write that begins hosts, or that ends or erases the rollout.
+  void commit(const Rollout& rollout, const Host* host, store::Transaction transaction);
 
   Context& context_;
   Helpers helpers_;
-  size_t in_flight_ = 0;
+  HostQueue queue_;
+  std::set<const Host*, ByName> to_review_;
+  bool reviews_whole_window_ = true;
+  std::array<std::string, Rollout::kHostStates> last_swept_;
+  // The emptying hosts that have a VM with no destination yet.
+  Names unplaced_;
+  // The `host` of each write that is in flight.
+  std::set<const Host*> writing_;
+  // That of the latest write with no `host`. The next would fail until the watch has brought it.
+  Revision written_at_ = 0;
   // No sooner than these.
   Time next_pass_;
   Time next_search_;
-  // Racks take turns, and so do the hosts of each, so that one which has to wait holds up no other.
-  std::string last_rack_;
-  std::map<std::string, std::string> last_host_by_rack_;
+  Time next_sweep_;
   Alarm alarm_;
 };
 

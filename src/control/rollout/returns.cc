@@ -20,6 +20,10 @@ void RolloutReturns::review_soon() {
   if (!context_.fleet.rollouts().empty()) alarm_.ring_soon();
 }
 
+void RolloutReturns::on_rollout_step(const Host& host) {
+  if (host.maintenance != Maintenance::kNone && sessions_.attached(host.name)) review_soon();
+}
+
 void RolloutReturns::review() {
   for (const auto& [name, rollout] : context_.fleet.rollouts()) {
     for (const std::string& host : rollout.awaiting_agents) {

@@ -17,7 +17,7 @@ class RolloutReturns : public Fleet::Listener {
   void review_soon();
 
  private:
-  void on_rollout() override { review_soon(); }
+  void on_rollout_step(const Host& host) override;
   void review();
   bool has_answered(const Host& host, Revision report);
 

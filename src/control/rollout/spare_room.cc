@@ -15,6 +15,19 @@ void add(std::array<double, 3>& total, const std::array<double, 3>& amounts, dou
   for (size_t i = 0; i < total.size(); ++i) total[i] += sign * amounts[i];
 }
 
+// One with an attempt has its room at the destination already.
+void take_room_for_vms(std::array<double, 3>& free, const Host& host) {
+  for (const Vm* vm : host.vms) {
+    if (vm->owner == &host && !vm->record.has_attempt()) add(free, amounts_of(vm->resources), -1);
+  }
+}
+
+bool is_emptying(const Host& host, const Fleet& fleet) {
+  return host.cordoned() && std::ranges::any_of(fleet.rollouts(), [&](const auto& entry) {
+           return entry.second.hosts_in[v1::RolloutHost::EMPTYING].contains(host.name);
+         });
+}
+
 }  // namespace
 
 void SpareRoom::on_host_load(const Host& host) {
@@ -22,6 +35,7 @@ void SpareRoom::on_host_load(const Host& host) {
   const Resources limits = host.in_service() ? Resources::of(host.spec()) : Resources{};
   Share share{.capacity = amounts_of(limits)};
   if (host.up() && !host.cordoned()) share.free = amounts_of(limits - fleet_.used_on(host));
+  if (is_emptying(host, fleet_)) take_room_for_vms(share.free, host);
   const Share before = std::exchange(shares_[&host], share);
   add(total_.capacity, before.capacity, -1);
   add(total_.capacity, share.capacity, 1);
@@ -37,10 +51,7 @@ double SpareRoom::percent_without(const Names& hosts) {
   for (const std::string& name : hosts) {
     const Host& host = fleet_.hosts().at(name);
     add(free, shares_[&host].free, -1);
-    for (const Vm* vm : host.vms) {
-      // One with an attempt has its room at the destination already.
-      if (vm->owner == &host && !vm->record.has_attempt()) add(free, amounts_of(vm->resources), -1);
-    }
+    take_room_for_vms(free, host);
   }
   double percent = 100;
   for (size_t i = 0; i < free.size(); ++i) {

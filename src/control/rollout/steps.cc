@@ -45,18 +45,6 @@ cluster::RolloutRecord last_record(const Rollout& rollout, v1::Rollout::State st
   return record;
 }
 
-std::vector<const Host*> hosts_not_back(const Rollout& rollout, const Fleet& fleet) {
-  std::vector<const Host*> hosts;
-  for (const std::string& name : rollout.awaiting_agents) {
-    if (fleet.hosts().at(name).in_service()) hosts.push_back(&fleet.hosts().at(name));
-  }
-  for (const std::string& name : fleet.unreachable_hosts()) {
-    if (rollout.awaiting_agents.contains(name)) continue;
-    if (rollout.hosts_in[v1::RolloutHost::DONE].contains(name)) hosts.push_back(&fleet.hosts().at(name));
-  }
-  return hosts;
-}
-
 Duration lease_left(const RolloutStep& step, const ClusterClock& clock) {
   if (step.record.state() != v1::RolloutHost::READY) return {};
   return std::max<Duration>(from_ms(step.record.lease_ms()) - clock.since(step.record.renewed_at()), 0s);

@@ -18,10 +18,6 @@ void return_to_service(store::Transaction& transaction, const RolloutStep& step,
 // The rollout's record once it has ended in that state.
 cluster::RolloutRecord last_record(const Rollout& rollout, v1::Rollout::State state, const Context& context);
 
-// Those that were reported done, but whose agents have not answered since (returns.h), or are unreachable. The
-// maintenance may have broken them, so they count as out until they return or are fenced.
-std::vector<const Host*> hosts_not_back(const Rollout& rollout, const Fleet& fleet);
-
 // Zero unless a worker holds the host.
 Duration lease_left(const RolloutStep& step, const ClusterClock& clock);
 

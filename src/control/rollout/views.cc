@@ -13,8 +13,6 @@ namespace {
 using v1::RolloutHost;
 
 constexpr size_t kMostHostsOfOneState = 250;
-// Hosts finish in waves, so the pace is taken over this many windows' worth.
-constexpr size_t kWindowsOfPace = 4;
 // A sound agent has answered by then.
 constexpr Duration kTimeToAnswer = 2s;
 
@@ -30,14 +28,18 @@ v1::Rollout::Counts counts_by(auto count) {
 }
 
 std::string wait_for_ready_hosts(const Rollout& rollout, const Context& context) {
-  std::vector<std::string> away;
-  for (const std::string& name : rollout.hosts_in[RolloutHost::READY]) {
-    if (lease_left(rollout.step(name), context.clock) > 0s) continue;
-    if (context.fleet.hosts().at(name).up()) return "workers to take the ready hosts";
-    away.push_back(name);
+  Names away;
+  const auto held = rollout.first_held(context.clock.now_ms());
+  for (auto ready = rollout.ready.begin(); ready != held; ++ready) {
+    if (context.fleet.hosts().at(ready->host).up()) return "workers to take the ready hosts";
+    away.insert(ready->host);
   }
-  if (away.empty()) return "workers to report their hosts, or for their leases to end";
-  return fmt::format("{}{} to return or be reported failed: ready, but not up", away.front(),
+  if (away.empty()) {
+    return fmt::format(
+        "workers to report their hosts, or for their leases to end; the first ends in {}, unless renewed",
+        to_string(lease_left(rollout.step(held->host), context.clock)));
+  }
+  return fmt::format("{}{} to return or be reported failed: ready, but not up", *away.begin(),
                      away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "");
 }
 
@@ -52,10 +54,11 @@ std::string wait_of(const Rollout& rollout, v1::Rollout& view, const Context& co
     return "an operator to check which hosts are being maintained, and resume it: the store was restored";
   if (view.state() == v1::Rollout::HALTED) return "an operator to look at the failed hosts, and resume it";
   if (view.state() == v1::Rollout::PAUSED) return "an operator to resume it";
-  std::vector<const Host*> away = hosts_not_back(rollout, context.fleet);
-  std::erase_if(away, [&](const Host* host) {
-    return host->up() && !is_slow_to_answer(rollout.step(host->name), context.clock);
-  });
+  std::vector<const Host*> away;
+  for (const std::string& name : rollout.not_back) {
+    const Host* host = context.fleet.host(name);
+    if (!host->up() || is_slow_to_answer(rollout.step(name), context.clock)) away.push_back(host);
+  }
   if (!away.empty()) {
     return fmt::format("{}{} to return or be fenced: done, but {}", away.front()->name,
                        away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "",
@@ -88,17 +91,15 @@ uint64_t last_progress(const Rollout& rollout) {
 std::optional<Duration> time_left(const Rollout& rollout, const ClusterClock& clock) {
   const size_t out = rollout.hosts_out();
   const size_t to_do = out + rollout.hosts_in[RolloutHost::PENDING].size();
-  size_t reports = 0;
-  uint64_t from = rollout.record.resumed_at();
-  for (auto time = rollout.report_times.rbegin(); time != rollout.report_times.rend() && *time > from; ++time) {
-    reports == kWindowsOfPace* rollout.stored().limits().max_hosts() ? void(from = *time) : void(++reports);
-  }
+  const size_t reports = std::min(rollout.report_times.size(), rollout.reports_of_pace());
+  const uint64_t from =
+      reports < rollout.report_times.size() ? *rollout.report_times.begin() : rollout.record.resumed_at();
   if (rollout.state() != v1::Rollout::RUNNING || to_do == 0 || reports == 0 || reports < out) return std::nullopt;
   const Duration each = from_ms(last_progress(rollout) - from) / static_cast<int64_t>(reports);
   const Duration wave = each * static_cast<int64_t>(std::max<size_t>(out, 1));
   const Duration since = clock.since(last_progress(rollout));
   // That pace no longer holds.
-  if (since > static_cast<int64_t>(kWindowsOfPace) * wave) return std::nullopt;
+  if (since > static_cast<int64_t>(Rollout::kWindowsOfPace) * wave) return std::nullopt;
   return each * static_cast<int64_t>(to_do) - std::min(since, wave / 2);
 }
 
@@ -112,14 +113,14 @@ v1::Rollout RolloutViews::summary(const Rollout& rollout) const {
   *view.mutable_limits() = stored.limits();
   *view.mutable_settings() = stored.settings();
   if (stored.has_overrides()) *view.mutable_overrides() = stored.overrides();
-  view.set_hosts_not_back(hosts_not_back(rollout, context.fleet).size());
+  view.set_hosts_not_back(rollout.not_back.size());
   if (const auto left = time_left(rollout, context.clock)) view.set_seconds_left(to_seconds(*left));
   if (!rollout.is_over()) view.set_seconds_since_progress(to_seconds(context.clock.since(last_progress(rollout))));
   view.set_created_at(stored.created_at());
   view.set_finished_at(stored.finished_at());
   *view.mutable_counts() = counts_by([&](RolloutHost::State state) { return rollout.hosts_in[state].size(); });
   view.mutable_counts()->set_pending(view.counts().pending() + stored.counts().pending());
-  view.set_spare_percent(spare_room.percent_without(rollout.hosts_in[RolloutHost::EMPTYING]));
+  view.set_spare_percent(spare_room.percent_without({}));
   view.set_waiting_for(wait_of(rollout, view, context, spare_room));
   return view;
 }

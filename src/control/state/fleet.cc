@@ -502,9 +502,7 @@ void Fleet::apply_rollout(const std::string& name, const std::string* value, Rev
   if (rollout.record.generation() != generation_ && !rollout.is_over()) {
     rollout.record.mutable_rollout()->set_state(v1::Rollout::PAUSED);
   }
-  const v1::HostSelector& selector = rollout.stored().selector();
-  rollout.named_hosts = {selector.hosts().begin(), selector.hosts().end()};
-  rollout.named_racks = {selector.racks().begin(), selector.racks().end()};
+  rollout.on_record();
   const bool is_unfinished = value && !rollout.is_over();
   if (!value && rollout.steps.empty()) rollouts_.erase(name);
   for (Listener* listener : listeners_) listener->on_rollout();
@@ -524,8 +522,9 @@ void Fleet::apply_rollout_step(const std::string& path, const std::string* value
   rollout.set_step(host.name, value, revision);
   rollout_records_ += rollout.steps.size();
   if (rollout.revision == 0 && rollout.steps.empty()) rollouts_.erase(name);
-  for (Listener* listener : listeners_) listener->on_rollout();
-  if (!match_rollouts(host)) return;
+  const bool maintenance_changed = match_rollouts(host);
+  for (Listener* listener : listeners_) listener->on_rollout_step(host);
+  if (!maintenance_changed) return;
   for (Listener* listener : listeners_) listener->on_host_load(host);
 }
 

@@ -189,8 +189,8 @@ class Fleet : public store::Store::Follower {
     virtual void on_migration(const Migration& /*migration*/) {}
     virtual void on_migration_expired(const std::string& /*name*/) {}
     virtual void on_drain(const Drain& /*drain*/) {}
-    // Its record or one of its steps changed.
     virtual void on_rollout() {}
+    virtual void on_rollout_step(const Host& /*host*/) {}
     // An operator changed a link's or an uplink's capacity or cap. A drain's cap comes with on_drain.
     virtual void on_bandwidth() {}
     virtual void on_member(const Member& /*member*/) {}

@@ -1,6 +1,8 @@
 // Keeps a rollout's indexes, one host at a time.
 #include "control/state/rollouts.h"
 
+#include <xxhash.h>
+
 #include "control/state/fleet.h"
 
 namespace baton::control {
@@ -24,12 +26,17 @@ void add_member(Rollout& rollout, const std::string& host, const Rollout::Member
   rollout.hosts_in[member.state].insert(host);
   ++rollout.counts_by_rack[member.rack][member.state];
   if (is_waiting(member.state)) rollout.waiting_by_rack[member.rack].insert(host);
+  if (!member.not_back) return;
+  rollout.not_back.insert(host);
+  ++rollout.not_back_by_rack[member.rack];
 }
 
 void remove_member(Rollout& rollout, const std::string& host) {
   const auto node = rollout.members.extract(host);
   if (!node) return;
-  const auto& [rack, state] = node.mapped();
+  const auto& [rack, state, not_back] = node.mapped();
+  rollout.not_back.erase(host);
+  if (not_back && --rollout.not_back_by_rack[rack] == 0) rollout.not_back_by_rack.erase(rack);
   rollout.hosts_in[state].erase(host);
   auto& counts = rollout.counts_by_rack[rack];
   --counts[state];
@@ -37,6 +44,24 @@ void remove_member(Rollout& rollout, const std::string& host) {
   Names& waiting = rollout.waiting_by_rack[rack];
   waiting.erase(host);
   if (waiting.empty()) rollout.waiting_by_rack.erase(rack);
+}
+
+void index_step(Rollout& rollout, const std::string& host, const cluster::RolloutStepRecord& step, bool present) {
+  const auto set = [present](auto& index, const auto& entry) {
+    present ? void(index.insert(entry)) : void(index.extract(entry));
+  };
+  if (step.state() == RolloutHost::FAILED) rollout.failures_by_round[step.round()] += present ? 1 : -1;
+  if (step.awaits_agent()) set(rollout.awaiting_agents, host);
+  if (step.reported_at() != 0) set(rollout.report_times, step.reported_at());
+  if (step.state() != RolloutHost::READY) return;
+  set(rollout.ready, Rollout::Ready{step.renewed_at() + step.lease_ms(), XXH3_64bits(host.data(), host.size()), host});
+}
+
+void forget_old_reports(Rollout& rollout) {
+  if (rollout.revision == 0) return;
+  auto& times = rollout.report_times;
+  times.erase(times.begin(), times.upper_bound(rollout.record.resumed_at()));
+  while (times.size() > rollout.reports_of_pace() + 1) times.erase(times.begin());
 }
 
 }  // namespace
@@ -57,31 +82,37 @@ size_t Rollout::hosts_out() const {
   return hosts_in[RolloutHost::EMPTYING].size() + hosts_in[RolloutHost::READY].size();
 }
 
-size_t Rollout::hosts_out(const std::string& rack) const {
+size_t Rollout::places_taken(const std::string& rack) const {
   const auto* counts = find(counts_by_rack, rack);
-  return counts ? (*counts)[RolloutHost::EMPTYING] + (*counts)[RolloutHost::READY] : 0;
+  const uint32_t* away = find(not_back_by_rack, rack);
+  return counts ? (*counts)[RolloutHost::EMPTYING] + (*counts)[RolloutHost::READY] + (away ? *away : 0) : 0;
+}
+
+void Rollout::on_record() {
+  const v1::HostSelector& selector = stored().selector();
+  named_hosts = {selector.hosts().begin(), selector.hosts().end()};
+  named_racks = {selector.racks().begin(), selector.racks().end()};
+  forget_old_reports(*this);
 }
 
 void Rollout::set_step(const std::string& host, const std::string* value, Revision at) {
   RolloutStep& step = steps[host];
-  if (step.record.state() == RolloutHost::FAILED) --failures_by_round[step.record.round()];
-  awaiting_agents.erase(host);
-  if (step.record.reported_at() != 0) report_times.erase(report_times.find(step.record.reported_at()));
+  index_step(*this, host, step.record, false);
   if (!value) return void(steps.erase(host));
   step.record.ParseFromString(*value);
-  if (step.record.awaits_agent()) awaiting_agents.insert(host);
-  if (step.record.reported_at() != 0) report_times.insert(step.record.reported_at());
   step.revision = at;
   if (!RolloutHost::State_IsValid(step.record.state())) step.record.set_state(RolloutHost::FAILED);
-  if (step.record.state() == RolloutHost::FAILED) ++failures_by_round[step.record.round()];
+  index_step(*this, host, step.record, true);
+  forget_old_reports(*this);
 }
 
 void Rollout::index(const Host& host) {
-  const RolloutStep* step = find(steps, host.name);
-  if (!step && !selects(*this, host)) return remove_member(*this, host.name);
-  const Member member{host.spec().rack(), step ? step->record.state() : RolloutHost::PENDING};
-  const Member* before = find(members, host.name);
-  if (before && before->state == member.state && before->rack == member.rack) return;
+  const RolloutStep& its = step(host.name);
+  if (its.revision == 0 && !selects(*this, host)) return remove_member(*this, host.name);
+  const HostState state = its.record.state();
+  const bool is_silent = its.record.awaits_agent() || (state == RolloutHost::DONE && host.record.unreachable());
+  const Member member{host.spec().rack(), state, is_silent && host.in_service()};
+  if (const Member* before = find(members, host.name); before && *before == member) return;
   remove_member(*this, host.name);
   add_member(*this, host.name, member);
 }

@@ -25,7 +25,21 @@ struct Rollout {
   struct Member {
     std::string rack;
     HostState state = v1::RolloutHost::PENDING;
+    bool not_back = false;
+
+    bool operator==(const Member&) const = default;
   };
+  struct Ready {
+    // In cluster time, or 0 if no worker has had the host.
+    uint64_t lease_ends_at = 0;
+    // Of the host's name, so that one can be drawn at random.
+    uint64_t hash = 0;
+    std::string host;
+
+    auto operator<=>(const Ready&) const = default;
+  };
+  // Hosts finish in waves, so the pace is taken over this many windows' worth.
+  static constexpr size_t kWindowsOfPace = 4;
 
   std::string name;
   cluster::RolloutRecord record;
@@ -41,7 +55,12 @@ struct Rollout {
   std::map<uint32_t, uint32_t> failures_by_round;
   // Those that were reported done, and whose agents have not answered since.
   std::set<std::string> awaiting_agents;
-  // The cluster time of each host's report.
+  // Those and the done ones that are unreachable, unless they are fenced or removed. The maintenance may have broken
+  // them, so they keep their places in the window.
+  std::set<std::string> not_back;
+  std::map<std::string, uint32_t> not_back_by_rack;
+  std::set<Ready> ready;
+  // The cluster times of the latest reports since it was last resumed: one more than the pace is taken over, at most.
   std::multiset<uint64_t> report_times;
   // What its selector names.
   std::set<std::string> named_hosts;
@@ -55,8 +74,14 @@ struct Rollout {
   const RolloutStep& step(const std::string& host) const;
   // The hosts in the window: those that are emptying or ready.
   size_t hosts_out() const;
-  size_t hosts_out(const std::string& rack) const;
+  // By those, and by the hosts that are not back.
+  size_t places_taken() const { return hosts_out() + not_back.size(); }
+  size_t places_taken(const std::string& rack) const;
+  // In `ready`. Workers hold this one and all after it.
+  auto first_held(uint64_t now_ms) const { return ready.lower_bound({.lease_ends_at = now_ms + 1}); }
+  size_t reports_of_pace() const { return kWindowsOfPace * stored().limits().max_hosts(); }
 
+  void on_record();
   // A null `value` erases.
   void set_step(const std::string& host, const std::string* value, store::Revision at);
   // After a change to the host, its step or the rollout's record.
