@@ -74,6 +74,15 @@ class RolloutPace : public testing::TestWithParam<std::tuple<FleetKind, int>> {
     return world_.records.rollout ? world_.records.rollout->rollout().state() : v1::Rollout::RUNNING;
   }
 
+  std::string describe_hosts() const {
+    std::map<std::string, std::string> devices;
+    for (const auto& [name, vm] : world_.records.vms) devices[vm.owner()] += fmt::format(" {}", vm.spec().devices(0).count());
+    std::string text;
+    for (const auto& [host, step] : world_.records.steps)
+      text += fmt::format("{} has{}; {}\n", host, devices[host], step.ShortDebugString());
+    return text;
+  }
+
   Duration floor() const {
     Bytes all;
     for (const Scenario::Vm& vm : stage_.scenario.vms) all += Bytes{vm.spec.memory_bytes()};
@@ -136,7 +145,7 @@ TEST_P(RolloutPace, EveryHostIsMaintainedAndEachVmMovesAboutOnce) {
   const double uneven_before = unevenness();
   const Duration took = run_rollout();
   ASSERT_EQ(world_.log.violation(), std::nullopt);
-  EXPECT_EQ(state(), v1::Rollout::FINISHED);
+  EXPECT_EQ(state(), v1::Rollout::FINISHED) << describe_hosts();
   const double moves =
       static_cast<double>(world_.records.migrations.size()) / static_cast<double>(stage_.scenario.vms.size());
   EXPECT_GE(moves, 1);
