@@ -256,6 +256,8 @@ TEST_F(RolloutTest, AVmThatFitsNowhereBlocksItsHostUntilThereIsAPlace) {
 TEST_F(RolloutTest, AHostWhoseVmFailsToMoveGivesUpItsPlaceUntilItIsResumed) {
   add_fleet(3, 1, 0);
   add_vm("stuck", "h0");
+  // So that h0 is the emptiest, and goes first.
+  for (const char* other : {"h1", "h2"}) add_vms(1, other, vm_spec(2_MiB));
   start("max_hosts: 1");
   fail("stuck", v1::REASON_STALLED, /*retry=*/false);
   work(40);

@@ -13,6 +13,7 @@
 #include "control/placement/clearing.h"
 #include "control/placement/host_failures.h"
 #include "control/placement/intakes.h"
+#include "control/placement/pool_loads.h"
 #include "control/placement/reserves.h"
 
 namespace baton::control {
@@ -167,6 +168,7 @@ class Placement : public Fleet::Listener {
     // Of the host's record, from which `kind` and `limits` come.
     Revision revision = 0;
     Resources limits;
+    PoolLoads::OfHost load;
     Room room;
     bool cordoned = false;
     // 0 unless it takes VMs now.
@@ -235,7 +237,7 @@ class Placement : public Fleet::Listener {
   Bytes bytes_on_their_way(const Host& host) const;
   void count(const Seat& seat, bool present);
   void index_room(const Seat& seat);
-  Kind& kind_of(const Host& host);
+  Kind& kind_of(const Host& host, Maintenance maintenance);
 
   Candidate best_of_kind(const Kind& kind, const Search& wish) const;
   Candidate best_in_rack(const std::set<HostRank>& hosts, const Search& wish, int& patience) const;
@@ -270,6 +272,7 @@ class Placement : public Fleet::Listener {
   // By VM. The hold may have been released.
   std::map<std::string, HoldId> kept_;
   Reserves reserves_;
+  PoolLoads pool_loads_;
   mutable ClearingSearch clearings_;
   Duration time_left_in_drains_{};
   // The most that any host has sent.

@@ -186,9 +186,9 @@ const Placement::Seat* Placement::seat_of(const Host* host) const {
   return seat == seats_.end() ? nullptr : &seat->second;
 }
 
-Placement::Kind& Placement::kind_of(const Host& host) {
+Placement::Kind& Placement::kind_of(const Host& host, Maintenance maintenance) {
   Offer offer = Offer::of(host.spec());
-  offer.maintenance = host.maintenance;
+  offer.maintenance = maintenance;
   const auto [kind, added] = kinds_.try_emplace(std::move(offer));
   if (added) kind->second.offer = &kind->first;
   return kind->second;
@@ -201,11 +201,14 @@ void Placement::recount(const Host& host) {
   const std::string earlier_rack = seat.rack;
   const Resources used = fleet_.used_on(host) + seat.held;
   const bool in_service = host.registered() && !host.record.fenced() && !host.record.removed();
-  const bool changes_kind = seat.kind && seat.kind->offer->maintenance != host.maintenance;
-  if (std::exchange(seat.revision, host.revision) != host.revision || changes_kind) {
-    seat.kind = in_service ? &kind_of(host) : nullptr;
-    seat.limits = Resources::of(host.spec());
-  }
+  const bool has_new_record = std::exchange(seat.revision, host.revision) != host.revision;
+  if (has_new_record) seat.limits = Resources::of(host.spec());
+  pool_loads_.count(seat.load, host, used, seat.limits);
+  // Without this, the hosts that were done first would fill up, since they are destinations for the longest.
+  const bool is_filled = host.maintenance == Maintenance::kSettled && PoolLoads::has_its_share(seat.load);
+  const Maintenance maintenance = is_filled ? Maintenance::kFilled : host.maintenance;
+  if (has_new_record || (seat.kind && seat.kind->offer->maintenance != maintenance))
+    seat.kind = in_service ? &kind_of(host, maintenance) : nullptr;
   Resources free = seat.limits - used;
   seat.rack = host.spec().rack();
   seat.cordoned = host.cordoned();

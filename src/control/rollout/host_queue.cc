@@ -1,4 +1,5 @@
-// Sorts a rack's waiting hosts once for each round of them.
+// Sorts a rack's waiting hosts once for each round of them, the emptiest first. The VMs of the first hosts move twice,
+// and those hosts bring back the most room.
 #include "control/rollout/host_queue.h"
 
 namespace baton::control {
@@ -15,12 +16,9 @@ const Host& HostQueue::next_host(const Rollout& rollout, const Fleet& fleet) {
   while (!round.empty() && !waiting.contains(round.back()->name)) round.pop_back();
   if (round.empty()) {
     for (const std::string& name : waiting) round.push_back(&fleet.hosts().at(name));
-    const std::string order = std::getenv("BATON_ORDER") ? std::getenv("BATON_ORDER") : "name";
-    const auto load = [](const Host* host) { return std::pair{host->owned, host->taken.memory_bytes}; };
-    const auto size = [](const Host* host) { return std::pair{host->taken.memory_bytes, host->owned}; };
-    if (order == "fewest") std::ranges::stable_sort(round, {}, load);
-    if (order == "smallest") std::ranges::stable_sort(round, {}, size);
-    if (order == "largest") std::ranges::stable_sort(round, std::greater{}, size);
+    std::ranges::stable_sort(round, {}, [](const Host* host) {
+      return std::pair{host->taken.memory_bytes, host->owned};
+    });
     std::ranges::reverse(round);
   }
   const Host& host = *round.back();

@@ -39,6 +39,18 @@ bool has_unplaced_vms(const Host& host) {
   return std::ranges::any_of(host.vms, [&](const Vm* vm) { return host_to_run(vm->record) == host.name; });
 }
 
+bool lacked_only_room(const v1::Drain& drain) {
+  const auto lacked_room = [](const auto& blocker) { return blocker.failure().reason() == v1::REASON_NO_CAPACITY; };
+  return drain.state() == v1::Drain::INCOMPLETE && !drain.blockers().empty() &&
+         std::ranges::all_of(drain.blockers(), lacked_room);
+}
+
+// For a host that waits. Its step names a drain only if that ran out of room.
+bool may_be_tried_again(const Rollout& rollout, const RolloutStep& step) {
+  if (step.record.round() != rollout.record.round()) return true;
+  return !step.record.awaits_resume() && (step.record.drain().empty() || rollout.last_done > step.revision);
+}
+
 std::string why_left_behind(const v1::Drain& drain) {
   if (drain.state() == v1::Drain::CANCELLED) return fmt::format("its drain, {}, was cancelled", drain.name());
   if (drain.blockers().empty()) return fmt::format("it holds VMs, though its drain, {}, is over", drain.name());
@@ -129,8 +141,12 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   if (rollout.is_over()) return release(rollout, host, cluster::RolloutStepRecord{});
   if (host.record.fenced()) return block(rollout, host, kFenced, Retry::kByItself);
   const bool emptied = drain->stored().state() == v1::Drain::FINISHED && host.owned == 0;
-  if (is_over(drain->stored()) && !emptied)
-    return block(rollout, host, why_left_behind(drain->stored()), Retry::kOnResume);
+  if (is_over(drain->stored()) && !emptied) {
+    // Others took the room that was foreseen. A host that is done brings more, and so pays for one more try.
+    const Retry for_room = rollout.last_done > step.revision ? Retry::kByItself : Retry::kOnceAnotherIsDone;
+    const Retry retry = lacked_only_room(drain->stored()) ? for_room : Retry::kOnResume;
+    return block(rollout, host, why_left_behind(drain->stored()), retry);
+  }
 
   store::Transaction transaction;
   const bool safe = emptied && reboot_hazard(host, context_, helpers_.reports) == RebootHazard::kNone;
@@ -151,7 +167,7 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
 // Its turn may be far off, and until then it must not be shown with a reason that no longer holds.
 void RolloutReconciler::unblock_if_mended(const Rollout& rollout, const Host& host) {
   const cluster::RolloutStepRecord& step = rollout.step(host.name).record;
-  if (rollout.is_over() || step.awaits_resume() || !host.up()) return;
+  if (rollout.is_over() || !host.up() || !may_be_tried_again(rollout, rollout.step(host.name))) return;
   const bool was_away = step.reason() == kFenced || step.reason() == kUnreachable;
   if (was_away || helpers_.placement.rehearse({host.name}, {}).empty())
     release(rollout, host, cluster::RolloutStepRecord{});
@@ -190,12 +206,11 @@ std::vector<const Host*> RolloutReconciler::next_candidates(const Rollout& rollo
 
 // Whether it could be emptied if no other host were. If not, this records why.
 bool RolloutReconciler::can_be_tried(const Rollout& rollout, const Host& host) {
-  const cluster::RolloutStepRecord& step = rollout.step(host.name).record;
   if (host.record.removed()) {
     release(rollout, host, std::nullopt);
     return false;
   }
-  if (step.awaits_resume() && step.round() == rollout.record.round()) return false;
+  if (!may_be_tried_again(rollout, rollout.step(host.name))) return false;
   if (!host.up() || !helpers_.placement.rehearse({host.name}, {}).empty()) {
     block_if_no_room_will_come(rollout, host);
     return false;
@@ -257,7 +272,8 @@ void RolloutReconciler::block(const Rollout& rollout, const Host& host, const st
   if (before.state() == RolloutHost::BLOCKED && before.reason() == reason) return;
   cluster::RolloutStepRecord step;
   step.set_state(RolloutHost::BLOCKED);
-  step.set_reason(retry == Retry::kOnResume ? reason + " (`baton rollout resume` tries it again)" : reason);
+  step.set_reason(retry == Retry::kByItself ? reason : reason + " (`baton rollout resume` tries it again)");
+  if (retry == Retry::kOnceAnotherIsDone) step.set_drain(before.drain());
   step.set_round(rollout.record.round());
   step.set_awaits_resume(retry == Retry::kOnResume);
   release(rollout, host, step);

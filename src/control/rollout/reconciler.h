@@ -28,7 +28,7 @@ class RolloutReconciler : public Fleet::Listener {
   void reconsider(const Host& host);
 
  private:
-  enum class Retry { kByItself, kOnResume };
+  enum class Retry { kByItself, kOnceAnotherIsDone, kOnResume };
 
   void on_rollout() override;
   void on_rollout_step(const Host& host) override { review_soon(host); }

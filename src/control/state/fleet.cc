@@ -532,6 +532,7 @@ bool Fleet::match_rollouts(Host& host) {
   Maintenance left = Maintenance::kNone;
   for (auto& [name, rollout] : rollouts_) {
     rollout.index(host);
+    if (rollout.revision != 0 && !rollout.is_over()) left = std::max(left, Maintenance::kSettled);
     if (rollout.has_yet_to_begin(host.name)) left = Maintenance::kAwaited;
     if (rollout.awaiting_agents.contains(host.name)) left = std::max(left, Maintenance::kUnconfirmed);
   }

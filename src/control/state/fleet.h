@@ -59,6 +59,10 @@ struct Cordon {
 // What a rollout has yet to do with a host. The lowest is the best to put a VM on.
 enum class Maintenance : uint8_t {
   kNone,
+  // A rollout is under way, and has nothing more to do with this host.
+  kSettled,
+  // The same, and it holds its share of its pool's load. Only placement tells these two apart.
+  kFilled,
   // It was reported done, but its agent has not answered since.
   kUnconfirmed,
   // It has yet to be begun, so a VM that is put there will have to move again.

@@ -102,6 +102,7 @@ void Rollout::set_step(const std::string& host, const std::string* value, Revisi
   step.record.ParseFromString(*value);
   step.revision = at;
   if (!RolloutHost::State_IsValid(step.record.state())) step.record.set_state(RolloutHost::FAILED);
+  if (step.record.state() == RolloutHost::DONE) last_done = std::max(last_done, at);
   index_step(*this, host, step.record, true);
   forget_old_reports(*this);
 }

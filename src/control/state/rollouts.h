@@ -60,6 +60,8 @@ struct Rollout {
   std::set<std::string> not_back;
   std::map<std::string, uint32_t> not_back_by_rack;
   std::set<Ready> ready;
+  // Of the newest step that is DONE.
+  store::Revision last_done = 0;
   // The cluster times of the latest reports since it was last resumed: one more than the pace is taken over, at most.
   std::multiset<uint64_t> report_times;
   // What its selector names.

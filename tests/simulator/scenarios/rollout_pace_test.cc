@@ -76,7 +76,8 @@ class RolloutPace : public testing::TestWithParam<std::tuple<FleetKind, int>> {
 
   std::string describe_hosts() const {
     std::map<std::string, std::string> devices;
-    for (const auto& [name, vm] : world_.records.vms) devices[vm.owner()] += fmt::format(" {}", vm.spec().devices(0).count());
+    for (const auto& [name, vm] : world_.records.vms)
+      devices[vm.owner()] += fmt::format(" {}", vm.spec().devices(0).count());
     std::string text;
     for (const auto& [host, step] : world_.records.steps)
       text += fmt::format("{} has{}; {}\n", host, devices[host], step.ShortDebugString());

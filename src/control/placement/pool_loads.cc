@@ -1,0 +1,48 @@
+// Keeps a sum for each pool, one host at a time. See journal/rollouts.md.
+#include "control/placement/pool_loads.h"
+
+#include "control/placement/need.h"
+
+namespace baton::control {
+namespace {
+
+int64_t load_of(const Resources& used, const Resources& limits) {
+  constexpr double kWhole = 1e6;
+  double most = 0;
+  const auto note = [&](int64_t amount, int64_t limit) {
+    if (limit > 0) most = std::max(most, static_cast<double>(amount) / static_cast<double>(limit));
+  };
+  note(used.slots, limits.slots);
+  note(used.memory_bytes, limits.memory_bytes);
+  note(used.devices, limits.devices);
+  for (const auto& [model, count] : used.of_model) note(count, limits.devices_of(model));
+  return static_cast<int64_t>(kWhole * std::min(most, 1.0));
+}
+
+}  // namespace
+
+void PoolLoads::count(OfHost& counted, const Host& host, const Resources& used, const Resources& limits) {
+  const OfHost before = std::exchange(counted, {});
+  if (host.in_service()) {
+    counted = {&*pools_.try_emplace(pool_label(host.spec())).first, host.up() && !host.cordoned(),
+               load_of(used, limits)};
+    Pool& pool = counted.pool->second;
+    ++pool.hosts;
+    pool.open_hosts += counted.open;
+    pool.load += counted.load;
+  }
+  if (!before.pool) return;
+  Pool& pool = before.pool->second;
+  pool.open_hosts -= before.open;
+  pool.load -= before.load;
+  if (--pool.hosts == 0) pools_.erase(std::string(before.pool->first));
+}
+
+bool PoolLoads::has_its_share(const OfHost& counted) {
+  if (!counted.pool) return false;
+  const Pool& pool = counted.pool->second;
+  static const int64_t kSlack = std::getenv("BATON_SLACK") ? std::atoi(std::getenv("BATON_SLACK")) * 10000 : 0;
+  return (counted.load - kSlack) * static_cast<int64_t>(pool.open_hosts) > pool.load;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,32 @@
+// How full the hosts of each pool are on average, so that a rollout can leave them evenly loaded.
+#pragma once
+
+#include "control/state/fleet.h"
+
+namespace baton::control {
+
+class PoolLoads {
+ public:
+  struct Pool {
+    size_t hosts = 0;
+    // Those that take VMs now.
+    size_t open_hosts = 0;
+    int64_t load = 0;
+  };
+  // As it was last counted.
+  struct OfHost {
+    std::pair<const std::string, Pool>* pool = nullptr;
+    bool open = false;
+    // In millionths of whichever of its limits it is nearest to.
+    int64_t load = 0;
+  };
+
+  void count(OfHost& counted, const Host& host, const Resources& used, const Resources& limits);
+  // It is at least as full as all the open hosts of its pool would be, if they held all of the pool's VMs evenly.
+  static bool has_its_share(const OfHost& counted);
+
+ private:
+  std::map<std::string, Pool> pools_;
+};
+
+}  // namespace baton::control
