@@ -270,6 +270,27 @@ TEST_F(RolloutTest, AHostWhoseVmFailsToMoveGivesUpItsPlaceUntilItIsResumed) {
   EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
 }
 
+TEST_F(RolloutTest, ItBeginsWithTheEmptiestHost) {
+  add_fleet(3, 1, 0);
+  for (const auto& [name, vms] : {std::pair{"h0", 3}, {"h1", 1}, {"h2", 2}}) add_vms(vms, name);
+  start("max_hosts: 1");
+  EXPECT_EQ(hosts_in("EMPTYING").at(0).name(), "h1");
+}
+
+TEST_F(RolloutTest, AHostWhoseRoomWasTakenIsTriedAgainOnceAnotherIsDone) {
+  for (const char* name : {"a", "b"}) add_host(name, {.slots = 1});
+  add_host("spare", {.slots = 1});
+  add_vm("vm", "b");
+  call(&Api::start_rollout, "name: 'r' selector { hosts: ['a', 'b'] } limits { max_hosts: 2 }").value();
+  wait(2s);
+  call(&Api::cordon_hosts, "selector { hosts: 'spare' } force: true").value();
+  fail("vm", v1::REASON_PEER_LOST, /*retry=*/true);
+  wait(10s);
+  EXPECT_THAT(hosts_in("BLOCKED").at(0).reason(), HasSubstr("VM vm cannot move"));
+  work();
+  EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
+}
+
 TEST_F(RolloutTest, AHostThatHasReturnedIsNoLongerBlockedThoughTheWindowIsFull) {
   add_fleet(5, 1, 0);
   host("h0").go_silent();

@@ -168,7 +168,6 @@ TEST(Work, OfARolloutsHostDoesNotGrowWithTheFleet) {
     // Until placement has been told of every host.
     fleet.wait(8s);
     return fleet.steps_of([](SizedFleet& fleet) {
-      fleet.complete_all();
       const auto taken = fleet.call(&Api::take_rollout_host, "rollout: 'r'").value();
       const std::string lease = fmt::format("host: '{}' lease: '{}'", taken.host(), taken.lease());
       EXPECT_TRUE(fleet.call(&Api::report_rollout_host, "rollout: 'r' state: DONE " + lease).ok());

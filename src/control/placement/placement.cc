@@ -65,7 +65,7 @@ const Host* Placement::neighbour_as_good_as(const Candidate& best, const Search&
   const auto* hosts = wish.source ? find(rival.kind->racks, wish.source->spec().rack()) : nullptr;
   int patience = kPatience;
   const Candidate neighbour = hosts ? best_in_rack(*hosts, wish, patience) : Candidate{};
-  if (!neighbour.is_as_harmless_as(best) || neighbour.cost.devices_left > best.cost.devices_left) return nullptr;
+  if (!neighbour.is_as_harmless_as(best)) return nullptr;
   const double leeway = (wish.size * kVmsOfLeewayInARack).real();
   return neighbour.cost.host_load <= best.cost.host_load + leeway ? neighbour.host : nullptr;
 }
@@ -172,12 +172,10 @@ Placement::Candidate Placement::assess(const Seat& seat, const Search& wish) con
   const Reserves::Loss loss = Reserves::loss(wish.shortages, seat.room, wish.need);
   const double load = seat.rank.load + (wish.size * (1 + repeats + charge_in_vms(loss.to_others))).real() / seat.width;
   const double late = late_load(seat, wish);
-  static const bool kBestFit = std::getenv("BATON_BEST_FIT") != nullptr;
-  const bool by_load = wish.source && !kBestFit;
   const Cost cost{.doubts = failures_.doubts_about(*host, wish),
                   .loss_to_waiting = loss.to_waiting,
-                  .loss_to_others = by_load ? 0 : loss.to_others,
-                  .devices_left = by_load ? 0 : devices_left(seat.room, wish.need),
+                  .loss_to_others = wish.source ? 0 : loss.to_others,
+                  .devices_left = wish.source ? 0 : devices_left(seat.room, wish.need),
                   .host_load = std::max(load, late)};
   return {host, cost, late, loss.to_others};
 }

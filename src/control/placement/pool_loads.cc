@@ -23,17 +23,14 @@ int64_t load_of(const Resources& used, const Resources& limits) {
 
 void PoolLoads::count(OfHost& counted, const Host& host, const Resources& used, const Resources& limits) {
   const OfHost before = std::exchange(counted, {});
-  if (host.in_service()) {
-    counted = {&*pools_.try_emplace(pool_label(host.spec())).first, host.up() && !host.cordoned(),
-               load_of(used, limits)};
+  if (host.in_service() && host.up() && !host.cordoned()) {
+    counted = {&*pools_.try_emplace(pool_label(host.spec())).first, load_of(used, limits)};
     Pool& pool = counted.pool->second;
     ++pool.hosts;
-    pool.open_hosts += counted.open;
     pool.load += counted.load;
   }
   if (!before.pool) return;
   Pool& pool = before.pool->second;
-  pool.open_hosts -= before.open;
   pool.load -= before.load;
   if (--pool.hosts == 0) pools_.erase(std::string(before.pool->first));
 }
@@ -41,8 +38,7 @@ void PoolLoads::count(OfHost& counted, const Host& host, const Resources& used, 
 bool PoolLoads::has_its_share(const OfHost& counted) {
   if (!counted.pool) return false;
   const Pool& pool = counted.pool->second;
-  static const int64_t kSlack = std::getenv("BATON_SLACK") ? std::atoi(std::getenv("BATON_SLACK")) * 10000 : 0;
-  return (counted.load - kSlack) * static_cast<int64_t>(pool.open_hosts) > pool.load;
+  return counted.load * static_cast<int64_t>(pool.hosts) > pool.load;
 }
 
 }  // namespace baton::control

@@ -7,22 +7,20 @@ namespace baton::control {
 
 class PoolLoads {
  public:
+  // Only hosts that take VMs count.
   struct Pool {
     size_t hosts = 0;
-    // Those that take VMs now.
-    size_t open_hosts = 0;
     int64_t load = 0;
   };
   // As it was last counted.
   struct OfHost {
     std::pair<const std::string, Pool>* pool = nullptr;
-    bool open = false;
     // In millionths of whichever of its limits it is nearest to.
     int64_t load = 0;
   };
 
   void count(OfHost& counted, const Host& host, const Resources& used, const Resources& limits);
-  // It is at least as full as all the open hosts of its pool would be, if they held all of the pool's VMs evenly.
+  // It is fuller than its pool's mean.
   static bool has_its_share(const OfHost& counted);
 
  private:

@@ -21,7 +21,7 @@ void RolloutReturns::review_soon() {
 }
 
 void RolloutReturns::on_rollout_step(const Host& host) {
-  if (host.maintenance != Maintenance::kNone && sessions_.attached(host.name)) review_soon();
+  if (host.maintenance >= Maintenance::kUnconfirmed && sessions_.attached(host.name)) review_soon();
 }
 
 void RolloutReturns::review() {

@@ -151,6 +151,7 @@ TEST_P(RolloutPace, EveryHostIsMaintainedAndEachVmMovesAboutOnce) {
       static_cast<double>(world_.records.migrations.size()) / static_cast<double>(stage_.scenario.vms.size());
   EXPECT_GE(moves, 1);
   EXPECT_LE(moves, 1.3);
+  EXPECT_LT(unevenness(), 0.18);
   RecordProperty("figures", fmt::format("{:.3f} over the floor, {:.3f} moves a VM, uneven by {:.3f} and then {:.3f}",
                                         to_seconds(took) / to_seconds(floor()), moves, uneven_before, unevenness()));
 }
