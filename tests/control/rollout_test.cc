@@ -283,7 +283,7 @@ TEST_F(RolloutTest, AHostWhoseRoomWasTakenIsTriedAgainOnceAnotherIsDone) {
   add_vm("vm", "b");
   call(&Api::start_rollout, "name: 'r' selector { hosts: ['a', 'b'] } limits { max_hosts: 2 }").value();
   wait(2s);
-  call(&Api::cordon_hosts, "selector { hosts: 'spare' } force: true").value();
+  call(&Api::cordon_hosts, "selector { hosts: 'spare' } force: true reason: 'test'").value();
   fail("vm", v1::REASON_PEER_LOST, /*retry=*/true);
   wait(10s);
   EXPECT_THAT(hosts_in("BLOCKED").at(0).reason(), HasSubstr("VM vm cannot move"));

@@ -2,6 +2,8 @@
 // is.
 #include "control/placement/clearing.h"
 
+#include "migration/ownership/record.h"
+
 namespace baton::control {
 namespace {
 
@@ -23,7 +25,8 @@ double lack(const Resources& free, const Resources& wanted) {
 // One whose last migration failed is left alone, so no VM is disturbed again and again.
 bool may_be_moved_aside(const Vm& vm, const Vm& newcomer, const Fleet& fleet) {
   const cluster::VmRecord& record = vm.record;
-  const bool at_rest = record.migration().empty() && record.leftovers().empty() && !record.deleting();
+  const bool at_rest =
+      record.migration().empty() && !migration::has_leftover(record, HostName{record.owner()}) && !record.deleting();
   const bool runs = record.epoch_run() != 0 && record.start_failures().empty();
   if (!at_rest || !runs || record.generation() != newcomer.record.generation()) return false;
   // Nobody could have given it notice.

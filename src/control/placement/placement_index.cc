@@ -37,6 +37,18 @@ Resources queued_aside(const Host& host, const Fleet& fleet) {
   return sum;
 }
 
+// VMs that have just arrived. They can be moved aside as soon as their migrations are recorded as complete.
+Resources just_arrived(const Host& host, const Fleet& fleet) {
+  Resources sum;
+  for (const Vm* vm : host.vms) {
+    if (vm->record.migration().empty() || vm->owner != &host || vm->record.has_attempt()) continue;
+    const Migration* migration = fleet.migration(vm->record.migration());
+    if (!migration || migration->stored().state() == v1::Migration::CLEANING_UP) continue;
+    if (migration->stored().destination() == host.name) sum += vm->resources;
+  }
+  return sum;
+}
+
 }  // namespace
 
 Placement::Placement(Fleet& fleet, const ClusterClock& clock, const Reports& reports)
@@ -238,12 +250,13 @@ void Placement::index_room(const Seat& seat) {
   const bool up = seat.kind && host.up();
   up && !seat.cordoned ? open_.set(seat.room) : open_.erase(host);
   up&& seat.cordoned ? cordoned_.set(seat.room) : cordoned_.erase(host);
-  const bool may_change = !up || host.unsettled.slots > 0 || seat.held.slots > 0 || seat.queued_aside.slots > 0;
+  const Resources arrived = just_arrived(host, fleet_);
+  const bool may_change = !up || host.unsettled.slots + seat.held.slots + seat.queued_aside.slots + arrived.slots > 0;
   if (!seat.kind || seat.cordoned || seat.long_absent || !may_change) {
     awaited_.erase(host);
     return expected_.erase(host);
   }
-  awaited_.set(seat.at_best());
+  awaited_.set({&host, seat.room.offer, seat.at_best().free + arrived});
   expected_.set({&host, seat.room.offer, seat.room.free + leaving(host) + seat.queued_aside});
 }
 

@@ -23,8 +23,8 @@ int64_t load_of(const Resources& used, const Resources& limits) {
 
 void PoolLoads::count(OfHost& counted, const Host& host, const Resources& used, const Resources& limits) {
   const OfHost before = std::exchange(counted, {});
-  if (host.in_service() && host.up() && !host.cordoned()) {
-    counted = {&*pools_.try_emplace(pool_label(host.spec())).first, load_of(used, limits)};
+  if (host.in_service()) {
+    counted = {&*pools_.try_emplace(pool_label(host.spec())).first, host.cordoned() ? 0 : load_of(used, limits)};
     Pool& pool = counted.pool->second;
     ++pool.hosts;
     pool.load += counted.load;

@@ -7,7 +7,6 @@ namespace baton::control {
 
 class PoolLoads {
  public:
-  // Only hosts that take VMs count.
   struct Pool {
     size_t hosts = 0;
     int64_t load = 0;
@@ -15,7 +14,8 @@ class PoolLoads {
   // As it was last counted.
   struct OfHost {
     std::pair<const std::string, Pool>* pool = nullptr;
-    // In millionths of whichever of its limits it is nearest to.
+    // In millionths of whichever of its limits it is nearest to. 0 for a cordoned host: its VMs are about to count
+    // elsewhere.
     int64_t load = 0;
   };
 

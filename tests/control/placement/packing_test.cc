@@ -164,6 +164,20 @@ TEST_F(PackingTest, AHostThatCannotCleanUpAfterAMoveAsideGivesWayToAnother) {
   EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
 }
 
+TEST_F(PackingTest, AVmCanBeMovedAsideBeforeItsLastSourceHasCleanedUp) {
+  add_host_with("from", {8});
+  add_host_with("whole", {});
+  for (const char* name : {"first", "small"}) add_host(name, {.device_counts = {{"a1", 1}}});
+  add_vm("bystander", "first");
+  host("first").releases = false;
+  migrate("bystander", "destination: 'whole'");
+  complete("bystander");
+  const std::string name = start_drain(kFrom);
+  run_everything();
+  EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
+  EXPECT_EQ(record("bystander").owner(), "small");
+}
+
 TEST_F(PackingTest, RoomIsMadeForAFencedHostsVm) {
   scatter_the_room();
   fence("from");

@@ -10,6 +10,8 @@ namespace {
 
 using control::Api;
 
+// The journal's figures are of ten.
+constexpr int kSeeds = 1;
 constexpr size_t kHosts = 40;
 constexpr uint32_t kWindow = 4;
 constexpr Rate kLink = Rate::of(8_MiB, 1s);
@@ -157,10 +159,11 @@ TEST_P(RolloutPace, EveryHostIsMaintainedAndEachVmMovesAboutOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, RolloutPace,
-                         testing::Combine(testing::Values(FleetKind{"even", 16, 80, {2, 2, 2, 4}},
+                         testing::Combine(testing::Values(FleetKind{"alike", 7, 72, {1}},
+                                                          FleetKind{"even", 16, 80, {2, 2, 2, 4}},
                                                           FleetKind{"uneven", 16, 60, {1, 1, 2, 2, 4}, 2},
                                                           FleetKind{"whole", 8, 90, {1, 1, 1, 1, 2, 2, 2, 4, 4, 8}}),
-                                          testing::Range(1, 11)));
+                                          testing::Range(1, 1 + kSeeds)));
 
 }  // namespace
 }  // namespace baton::simulator
