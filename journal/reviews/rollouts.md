@@ -39,3 +39,17 @@ All but the last are from reading. Two more, a command that breaks agents and a 
 - `--exec` waits in silence, and with no limit, if the window is full of unreachable hosts. `rollout show` says why.
 - A failed host keeps its rollout's cordon even once a later rollout calls it done. An incomplete rollout stays so after its repairs.
 - Not tried: partitions, faults or a restore of the store, devices, and guests' writes. The reserve was not watched throughout.
+
+## A second trial from the runbook
+
+On 95ba386a, by a model that had read only the runbook, the README and `--help` when it wrote the trial. 40 hosts in 8 racks had 4 slots and 8 devices each.
+They held 110 small VMs, a group of 6 spread over racks, and 6 VMs that each need all of a host's devices. The runbook's two commands were run as written, with
+the default lease. The second got SIGKILL as the 20th host's maintenance began, and was repeated.
+
+All 40 hosts were done and the repeat exited with 0. The maintenance ran 42 times, twice on the two hosts that were held at the kill, and never found a VM on its
+host. No cordon was left.
+
+| Found | Done |
+| --- | --- |
+| The repeat printed that it waits for leases to end, and then nothing for nearly two minutes of a rollout that needs one. It did not say for how long | It now says when the first lease ends. The wait stays, since a killed command may have left work running on another machine |
+| Over 25 hosts ended with all 4 slots full, and the hosts that were done late had one or two small VMs | [Hosts that have their share rank lower](../rollouts.md#ending-evenly) |

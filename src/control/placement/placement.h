@@ -13,7 +13,7 @@
 #include "control/placement/clearing.h"
 #include "control/placement/host_failures.h"
 #include "control/placement/intakes.h"
-#include "control/placement/pool_loads.h"
+#include "control/placement/pools/pool_loads.h"
 #include "control/placement/reserves.h"
 
 namespace baton::control {

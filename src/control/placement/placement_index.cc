@@ -215,7 +215,7 @@ void Placement::recount(const Host& host) {
   const bool in_service = host.registered() && !host.record.fenced() && !host.record.removed();
   const bool has_new_record = std::exchange(seat.revision, host.revision) != host.revision;
   if (has_new_record) seat.limits = Resources::of(host.spec());
-  pool_loads_.count(seat.load, host, used, seat.limits);
+  pool_loads_.count(seat.load, host, pool_label(host.spec()), used, seat.limits);
   // Without this, the hosts that were done first would fill up, since they are destinations for the longest.
   const bool is_filled = host.maintenance == Maintenance::kSettled && PoolLoads::has_its_share(seat.load);
   const Maintenance maintenance = is_filled ? Maintenance::kFilled : host.maintenance;

@@ -145,6 +145,7 @@ class RolloutPace : public testing::TestWithParam<std::tuple<FleetKind, int>> {
 };
 
 TEST_P(RolloutPace, EveryHostIsMaintainedAndEachVmMovesAboutOnce) {
+  if (BATON_SANITIZED) GTEST_SKIP() << "slow under a sanitizer, where the trials of rollouts run the same code";
   const double uneven_before = unevenness();
   const Duration took = run_rollout();
   ASSERT_EQ(world_.log.violation(), std::nullopt);

@@ -1,7 +1,5 @@
 // Keeps a sum for each pool, one host at a time. See journal/rollouts.md.
-#include "control/placement/pool_loads.h"
-
-#include "control/placement/need.h"
+#include "control/placement/pools/pool_loads.h"
 
 namespace baton::control {
 namespace {
@@ -21,10 +19,11 @@ int64_t load_of(const Resources& used, const Resources& limits) {
 
 }  // namespace
 
-void PoolLoads::count(OfHost& counted, const Host& host, const Resources& used, const Resources& limits) {
+void PoolLoads::count(OfHost& counted, const Host& host, const std::string& pool_name, const Resources& used,
+                      const Resources& limits) {
   const OfHost before = std::exchange(counted, {});
   if (host.in_service()) {
-    counted = {&*pools_.try_emplace(pool_label(host.spec())).first, host.cordoned() ? 0 : load_of(used, limits)};
+    counted = {&*pools_.try_emplace(pool_name).first, host.cordoned() ? 0 : load_of(used, limits)};
     Pool& pool = counted.pool->second;
     ++pool.hosts;
     pool.load += counted.load;

@@ -19,7 +19,8 @@ class PoolLoads {
     int64_t load = 0;
   };
 
-  void count(OfHost& counted, const Host& host, const Resources& used, const Resources& limits);
+  void count(OfHost& counted, const Host& host, const std::string& pool_name, const Resources& used,
+             const Resources& limits);
   // It is fuller than its pool's mean.
   static bool has_its_share(const OfHost& counted);
 
