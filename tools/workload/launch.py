@@ -1,6 +1,7 @@
 """Sets a run up on this machine, and turns its history into the two files that it leaves behind."""
 
 import asyncio
+import gc
 import os
 
 from . import CannotRun, history, reference, results, schema
@@ -83,6 +84,8 @@ def _run(plan, paths, isolated, out, alongside):
     with confined_to(cores.for_control_plane):
         asyncio.run(execute())
     emulators.stop(emulating)
+    # A long history is millions of objects, none of them garbage.
+    gc.disable()
     events = history.read(paths.history)
     reference.add_expected(plan, events, paths.programs)
     return results.conclude(plan, events, out)

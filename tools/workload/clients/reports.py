@@ -1,6 +1,7 @@
 """Watches every migration, and writes `report` at the first sight of its end."""
 
 import asyncio
+import collections
 import contextlib
 import threading
 import time
@@ -12,6 +13,9 @@ from ..messages import pb, reason_name
 _ENDS = {pb.Migration.COMPLETED: "completed", pb.Migration.RELOCATED: "relocated", pb.Migration.FAILED: "failed"}
 # A controller that lost its power never closes the stream, so each watch is begun afresh this often.
 _WATCH_S = 30
+_POLL_S = 1
+# A migration may be stored a little after a newer one.
+_POLLS_OF_OVERLAP = 3
 
 
 class Reports:
@@ -36,6 +40,23 @@ class Reports:
         async with asyncio.TaskGroup() as self._tasks:
             for controller in self._api.controllers:
                 self._tasks.create_task(self._watch(controller))
+
+    async def poll(self) -> None:
+        """In place of `watch`, where there are too many migrations to be sent them all each time that a watch begins.
+        Reports come up to about a second late. Names sort by age, so a list need only begin at the oldest migration
+        that was lately unfinished."""
+        unfinished = pb.MigrationFilter(states=set(pb.Migration.State.values()) - _ENDS.keys())
+        starts = collections.deque([""], maxlen=_POLLS_OF_OVERLAP)
+        async with asyncio.TaskGroup() as self._tasks:
+            while True:
+                await asyncio.sleep(_POLL_S)
+                request = pb.ListMigrationsRequest(filter=unfinished, page=pb.Page(size=1))
+                oldest = (await self._api.call("ListMigrations", request)).migrations
+                request = pb.ListMigrationsRequest(filter={"states": list(_ENDS)}, page=pb.Page(token=min(starts)))
+                for migration in await self._api.list("ListMigrations", request):
+                    self.on_migration(migration)
+                # A page begins after its token.
+                starts.extend(each.name[:-1] for each in oldest)
 
     async def refresh(self):
         """Afterwards, no migration that existed before is unknown."""

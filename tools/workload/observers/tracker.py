@@ -78,3 +78,5 @@ class Tracker:
     def _on_attempt_over(self, event):
         if attempt := self.open_on[event["host"]].pop(event["attempt"], None):
             attempt.holders.remove(event["host"])
+        if not self.open_on[event["host"]]:
+            del self.open_on[event["host"]]
