@@ -25,7 +25,7 @@ are sums over five seeds, 85% full / 90% full. The first four ways are in the co
 With room being made, every way finished every drain, and no dry run was wrong.
 
 **Choice.** Best fit where no bytes move, and load with reserves where they do. Best fit throughout saves up to 5% of the moves, but
-fills one destination after another, which leaves no slack if a link is slower or hosts are larger than sources.
+fills one destination after another, which leaves no slack if a link is slower or hosts are larger than sources. With bytes to send, [it took a third longer](rollouts.md#packing-devices-during-a-rollout).
 
 **Wrong guesses.**
 

@@ -13,7 +13,7 @@ The options that were not chosen were reasoned about, and not built.
 | --- | --- | --- | --- |
 | What is stored | A record with the selector, and a small one for each host that was begun | One record that lists every host | At 100,000 hosts that is over a megabyte, written again at each step |
 | Keeping the window | The write that begins hosts compares and writes a key of its own | A counter in the rollout's record | It orders beginnings across planners and for late writes. A counter would make workers' calls conflict with the planner |
-| Many one-host drains | Up to 32 in one write, four writes a second at most; a finished drain is erased with its cordon | A write for each host | A stream of cordons fails the placements that are under way, and several passes visit every drain on record |
+| Many one-host drains | Up to 24 in one write; a finished drain is erased with its cordon | A write for each host | A stream of cordons fails the placements that are under way, and several passes visit every drain on record |
 | Preferring hosts that are done | "Awaits maintenance" is part of a host's offer, which splits placement's indexes | A cost for each host | The search compares only a few hosts, and would miss the first 20 that are done among 40,000 |
 | Halting | Worked out from the steps | A state that the planner writes | No worker can take a host between the failure and the planner's next pass |
 | Repeating the command | The operator names the rollout | Joining any unfinished one | A repeat just after the end would maintain the fleet twice |
@@ -63,7 +63,7 @@ A failure's report now also rewrites the rollout's record, which every beginning
 
 ## Time over the floor
 
-A host waited for the reconciler's pass, 250 ms apart, at each of its steps. Passes are now 10 ms apart in a small window, and 250 ms in one of 1,000. That change was not
+A host waited for the reconciler's pass, 250 ms apart, at each of its steps. Passes are now 10 ms apart. That change was not
 timed by itself. All of these ran on a 32-core machine that others kept busy (a load of 40 to over 200), so the times are only rough; the counts of moves are not affected.
 
 | Workload | Contender | Over floor | Moves a VM |
@@ -78,6 +78,80 @@ timed by itself. All of these ran on a 32-core machine that others kept busy (a 
 1.1 moves is the least for a window of a tenth of the fleet, if all of the first window is begun at once. The script does better than expected, since a drain prefers empty
 hosts, and those are the ones that it has just done. In the first real run a host lost about 0.15 s before its drain and 0.1 s after it. The rest is the copy, which took 3.5 s where
 the link allows about 2.6: four sources send to the four or five hosts that are done and have room, and each places all of its VMs before the next such host is back.
+
+## The order of hosts
+
+`RolloutPace` in the simulator runs whole rollouts with real agents and controllers on virtual links, so its times are exact. A fleet has 40 hosts in 4 racks, a window of 4 and
+2 s of maintenance. `even` is 80% full by devices. `uneven` is 60% full, with the VMs crowded on some hosts. `whole` is 90% full, and a tenth of its VMs need all 8 devices of a host.
+Figures are the mean of ten seeds, and the worst in brackets. Racks take turns in every order. All four are in 7e7ad202.
+
+| Within a rack | `even`: over floor | moves a VM | `uneven`: over floor | moves a VM | `whole`: over floor | moves a VM |
+| --- | --- | --- | --- | --- | --- | --- |
+| By name, as before | 1.126 (1.174) | 1.093 | 1.134 (1.186) | 1.097 | One did not finish | 1.149 |
+| The most memory first | 1.180 (1.222) | 1.117 | 1.182 (1.210) | 1.123 | Two did not finish | 1.138 |
+| The fewest VMs first | 1.088 (1.134) | 1.047 | 1.065 (1.086) | 1.006 | 1.178 (1.215) | 1.127 |
+| **The least memory first** | 1.082 (1.143) | 1.051 | 1.062 (1.117) | 1.007 | 1.147 (1.212) | 1.119 |
+
+The largest first is the usual rule for a short tail, and was the worst. The first window's VMs move twice, and that outweighs the tail.
+
+## Packing devices during a rollout
+
+[The first comparison](packing-devices.md) sent no bytes, and so could only guess what best fit costs. This one is of the same fleets as above, by name, also in 7e7ad202.
+
+| A moved VM takes | `even`: over floor | `uneven`: over floor | `whole`: moves a VM | Finished in `whole` |
+| --- | --- | --- | --- | --- |
+| The host whose free devices it fits best | 1.557 (1.629) | 1.503 (1.564) | 1.135 | 9 of 10 |
+| **The least busy link, keeping room for VMs that wait** | 1.126 (1.174) | 1.134 (1.186) | 1.149 | 9 of 10 |
+
+Best fit sends every source to one destination at a time.
+
+## Rollouts that did not finish
+
+A host is begun if a rehearsal finds all its VMs a place, but the VMs are then placed one by one, and can take each other's. The drain ended with `no_capacity`, and the host waited
+for `resume` for ever, beside four empty hosts. The older test missed it, since its migrations take no time.
+
+| Remedy | Verdict |
+| --- | --- |
+| Try again at once, or on a timer | No. If a rehearsal and a drain always disagree, drains are started for ever, and `--exec` never exits |
+| Try again if other hosts were out | No. Two such hosts would keep each other going |
+| **One more try for each host that is done** | That is when room comes back, and it bounds the tries |
+
+A run of six hosts with a group of three then showed the refusal itself to be hasty. The VMs in the way had landed a moment before, and were not moved aside until their
+sources had cleaned up. Now they may be, and a VM waits while their migrations are yet to be recorded as complete.
+
+## Ending evenly
+
+A host that is done early is a destination for longest, and placement went by links alone, so it filled up. The figure is the standard deviation of the share of devices in use,
+without the four emptiest hosts, in ten seeds. A host that is done now ranks lower once it is over a threshold. The first three thresholds are in da4d742c, and the fourth in 4fd30d3f.
+
+| Threshold | `even`, from 0.174 | over floor | `uneven`, from 0.365 | over floor |
+| --- | --- | --- | --- | --- |
+| None | 0.230 | 1.081 | 0.305 | 1.062 |
+| The pool's load over its open hosts | 0.231 | 1.081 | 0.203 | 1.063 |
+| That, less 8% of a host | 0.130 | 1.089 | 0.124 | 1.063 |
+| That, less 16% | 0.086 | 1.102 | 0.080 | 1.071 |
+| The mean of the open hosts | 0.222 | 1.082 | 0.154 | 1.063 |
+| **The mean of all hosts, with cordoned ones as empty** | 0.093 | 1.091 | 0.082 | 1.063 |
+
+The first guess was too high, since a moving VM counts on two hosts, and a host passes the threshold by up to a whole VM. With the chosen one, all ten `whole` fleets finish, in 1.141 (1.212) with 1.115 moves.
+
+## A window of 1,000
+
+The first run with such a window had 6,000 hollow hosts in three processes. Those were saturated by 330 senders each, so nearly every pause was undone. **A smaller fleet with the same window needs
+as many hollow processes as the large one.** The planner's thread was saturated too, and its profile was still of use.
+
+| Share of that thread | What grew with the window | Now |
+| --- | --- | --- |
+| 11% | `Drainer::plan` visited every drain, and each new one had all weights sent again | It visits those that changed. Among over 16, weights wait for the tick |
+| 9% | Each beginning rehearsed every emptying host | Only those with a VM that has no destination yet, and it rests in proportion |
+| 8% | A drain's last record walked every unfinished migration | It walks those of its hosts |
+| Not in the profile | A take, and each summary, walked the ready, emptying and unreachable hosts, and four windows of reports | The mirror indexes leases by their end, and hosts that are not back; spare room follows each change |
+| | Passes were 250 ms apart, waited for every write, and began 24 hosts: 96 a second | They are 10 ms apart and review the hosts that changed. Beginnings wait only for each other |
+
+`Work.OfARolloutsHostDoesNotGrowWithTheWindow` counts 5,158 steps for a host in a window of 40, and 4,542 in one of 360. A host's later writes were not merged, since the store's client
+already puts all that are waiting into one batch, and they are few beside those of its migrations.
+
+The runner had limits of its own. Five workers took one host at a time, and each of six watches was sent every migration so far twice a minute.
 
 ## Drains with too little room
 
