@@ -37,6 +37,18 @@ Resources queued_aside(const Host& host, const Fleet& fleet) {
   return sum;
 }
 
+// VMs that have just arrived. They can be moved aside as soon as their migrations are recorded as complete.
+Resources just_arrived(const Host& host, const Fleet& fleet) {
+  Resources sum;
+  for (const Vm* vm : host.vms) {
+    if (vm->record.migration().empty() || vm->owner != &host || vm->record.has_attempt()) continue;
+    const Migration* migration = fleet.migration(vm->record.migration());
+    if (!migration || migration->stored().state() == v1::Migration::CLEANING_UP) continue;
+    if (migration->stored().destination() == host.name) sum += vm->resources;
+  }
+  return sum;
+}
+
 }  // namespace
 
 Placement::Placement(Fleet& fleet, const ClusterClock& clock, const Reports& reports)
@@ -48,7 +60,7 @@ void Placement::give_up_on_absent_hosts(const ClusterClock& clock) {
   for (const std::string& name : fleet_.unreachable_hosts()) {
     const cluster::HostRecord& record = fleet_.host(name)->record;
     const bool long_absent = record.unreachable() && clock.since(record.reachability_changed_at()) > kLongestAbsence;
-    Seat& seat = seats_.at(name);
+    Seat& seat = seats_.at(fleet_.host(name));
     if (std::exchange(seat.long_absent, long_absent) != long_absent) index_room(seat);
   }
 }
@@ -74,7 +86,7 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
 
 // Reports only move a host a little within the indexes, so among thousands of migrations most are passed over.
 void Placement::on_report_about(const Host& host) {
-  size_t& reports = seats_[host.name].reports_passed_over;
+  size_t& reports = seats_[&host].reports_passed_over;
   if (++reports < reports_for_each_heeded(fleet_)) return;
   reports = 0;
   recount(host);
@@ -85,7 +97,7 @@ void Placement::set_bytes_left(std::span<const std::pair<const Host*, Bytes>> so
   if (sources.empty()) return void(time_left_in_drains_ = {});
   if (std::exchange(widths_are_stale_, false)) {
     for (const auto& [name, host] : fleet_.hosts()) intakes_.on_declared_link(payload_of(fleet_.link_capacity(host)));
-    for (const auto& [name, seat] : seats_) recount(fleet_.hosts().at(name));
+    for (const auto& [name, host] : fleet_.hosts()) recount(host);
   }
   Bytes all;
   Duration longest{};
@@ -114,7 +126,7 @@ Bytes Placement::bytes_on_their_way(const Host& host) const {
 HoldId Placement::hold(const std::string& vm, const Host& host, const Resources& resources, Bytes incoming,
                        const Host* source) {
   if (const Hold* kept = kept_for({.vm = vm}); kept && kept->host == &host) stop_keeping_room(vm);
-  Seat& seat = seats_[host.name];
+  Seat& seat = seats_[&host];
   seat.held += resources;
   seat.held_bytes += incoming;
   seat.chosen = racks_[host.spec().rack()].chosen = ++choices_;
@@ -124,10 +136,10 @@ HoldId Placement::hold(const std::string& vm, const Host& host, const Resources&
 }
 
 void Placement::remember_destination(const Host& source, const Host& host) {
-  auto& sent_to = seats_[source.name].sent_to;
+  auto& sent_to = seats_[&source].sent_to;
   if (sent_to.size() == kDestinationsRemembered) sent_to.erase(sent_to.begin());
   sent_to.push_back(&host);
-  auto& acquaintances = seats_[source.name].acquaintances;
+  auto& acquaintances = seats_[&source].acquaintances;
   std::erase(acquaintances, &host);
   if (acquaintances.size() == kLinksEnough) acquaintances.erase(acquaintances.begin());
   acquaintances.push_back(&host);
@@ -136,7 +148,7 @@ void Placement::remember_destination(const Host& source, const Host& host) {
 void Placement::release(const HoldId& id) {
   const auto hold = holds_.extract(id);
   if (!hold) return;
-  Seat& seat = seats_[hold.mapped().host->name];
+  Seat& seat = seats_[hold.mapped().host];
   seat.held -= hold.mapped().resources;
   seat.held_bytes -= hold.mapped().incoming;
   on_host_load(*hold.mapped().host);
@@ -181,26 +193,34 @@ void Placement::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*
   }
 }
 
-Placement::Kind& Placement::kind_of(const Host& host) {
+const Placement::Seat* Placement::seat_of(const Host* host) const {
+  const auto seat = seats_.find(host);
+  return seat == seats_.end() ? nullptr : &seat->second;
+}
+
+Placement::Kind& Placement::kind_of(const Host& host, Maintenance maintenance) {
   Offer offer = Offer::of(host.spec());
-  offer.maintenance = host.maintenance;
+  offer.maintenance = maintenance;
   const auto [kind, added] = kinds_.try_emplace(std::move(offer));
   if (added) kind->second.offer = &kind->first;
   return kind->second;
 }
 
 void Placement::recount(const Host& host) {
-  Seat& seat = seats_[host.name];
+  Seat& seat = seats_[&host];
   count(seat, false);
   const Kind* const earlier_kind = seat.kind;
   const std::string earlier_rack = seat.rack;
   const Resources used = fleet_.used_on(host) + seat.held;
   const bool in_service = host.registered() && !host.record.fenced() && !host.record.removed();
-  const bool changes_kind = seat.kind && seat.kind->offer->maintenance != host.maintenance;
-  if (std::exchange(seat.revision, host.revision) != host.revision || changes_kind) {
-    seat.kind = in_service ? &kind_of(host) : nullptr;
-    seat.limits = Resources::of(host.spec());
-  }
+  const bool has_new_record = std::exchange(seat.revision, host.revision) != host.revision;
+  if (has_new_record) seat.limits = Resources::of(host.spec());
+  pool_loads_.count(seat.load, host, pool_label(host.spec()), used, seat.limits);
+  // Without this, the hosts that were done first would fill up, since they are destinations for the longest.
+  const bool is_filled = host.maintenance == Maintenance::kSettled && PoolLoads::has_its_share(seat.load);
+  const Maintenance maintenance = is_filled ? Maintenance::kFilled : host.maintenance;
+  if (has_new_record || (seat.kind && seat.kind->offer->maintenance != maintenance))
+    seat.kind = in_service ? &kind_of(host, maintenance) : nullptr;
   Resources free = seat.limits - used;
   seat.rack = host.spec().rack();
   seat.cordoned = host.cordoned();
@@ -230,12 +250,13 @@ void Placement::index_room(const Seat& seat) {
   const bool up = seat.kind && host.up();
   up && !seat.cordoned ? open_.set(seat.room) : open_.erase(host);
   up&& seat.cordoned ? cordoned_.set(seat.room) : cordoned_.erase(host);
-  const bool may_change = !up || host.unsettled.slots > 0 || seat.held.slots > 0 || seat.queued_aside.slots > 0;
+  const Resources arrived = just_arrived(host, fleet_);
+  const bool may_change = !up || host.unsettled.slots + seat.held.slots + seat.queued_aside.slots + arrived.slots > 0;
   if (!seat.kind || seat.cordoned || seat.long_absent || !may_change) {
     awaited_.erase(host);
     return expected_.erase(host);
   }
-  awaited_.set(seat.at_best());
+  awaited_.set({&host, seat.room.offer, seat.at_best().free + arrived});
   expected_.set({&host, seat.room.offer, seat.room.free + leaving(host) + seat.queued_aside});
 }
 

@@ -59,6 +59,10 @@ struct Cordon {
 // What a rollout has yet to do with a host. The lowest is the best to put a VM on.
 enum class Maintenance : uint8_t {
   kNone,
+  // A rollout is under way, and has nothing more to do with this host.
+  kSettled,
+  // The same, and it holds its share of its pool's load. Only placement tells these two apart.
+  kFilled,
   // It was reported done, but its agent has not answered since.
   kUnconfirmed,
   // It has yet to be begun, so a VM that is put there will have to move again.
@@ -209,8 +213,8 @@ class Fleet : public store::Store::Follower {
     virtual void on_migration(const Migration& /*migration*/) {}
     virtual void on_migration_expired(const std::string& /*name*/) {}
     virtual void on_drain(const Drain& /*drain*/) {}
-    // Its record or one of its steps changed.
     virtual void on_rollout() {}
+    virtual void on_rollout_step(const Host& /*host*/) {}
     // An operator changed a link's or an uplink's capacity or cap. A drain's cap comes with on_drain.
     virtual void on_bandwidth() {}
     virtual void on_member(const Member& /*member*/) {}
