@@ -56,11 +56,11 @@ class Timeline:
         """When the host of that event next crashed, if ever. A real guest's paused copy is lost too if its destination
         crashes after it has given up, and the guest then restarts."""
         hosts = {event["host"], self._lost_with.get(id(event))}
+        crashes = (fault for fault in self.faults if fault.takes_copy(event["vm"], hosts))
         times = [fault.began for fault in crashes] + [
             cut["t"] for cut in self.events["power_cut"] if cut["host"] in hosts
         ]
         return min((t for t in times if t >= event["t"]), default=math.inf)
-        crashes = (fault for fault in self.faults if fault.takes_copy(event["vm"], hosts))
 
     def excused_delay_s(self, start, end):
         """How much the faults, wherever they struck, may have added to a wait from `start` to `end`."""
