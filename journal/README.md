@@ -29,6 +29,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [dirty-bitmap](dirty-bitmap.md): a summary, so that a pause does not grow with the VM
 - [resuming](resuming.md): an attempt outlives its link, and how long it waits for a new one
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket
+- [guests-that-work-in-phases](guests-that-work-in-phases.md): waiting for a quiet phase, and one meter of regrowth
 - [fast-hosts](fast-hosts.md): pages, hashing and channels at 100 Gbit/s, and how far the roofline is
 - [default-deadline](default-deadline.md): a deadline that follows the first copy, and early word of a livelock
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
@@ -40,6 +41,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [storage-folder](storage-folder.md): who calls a mount that may hang, what a claim costs, and how two hosts check their mounts
 - [backends](backends.md): typed settings against opaque ones, the test hook, and the journal
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
+- [against-virsh](against-virsh.md): real guests against their targets and `virsh migrate`, and where a blackout goes
 - [qemu-process](qemu-process.md): real guests: carrying QEMU's stream, undoing a pause, keeping a disk whole, and what is left to do
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM

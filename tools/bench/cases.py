@@ -15,6 +15,8 @@ from workload.schema import LEAST_TENANTS_KEPT
 from . import draws
 
 QEMU_CHANNELS = (4, 8, 16)
+# For `scripts/workload --virsh`: its shortest drain, and its shortest blackout (journal/against-virsh.md).
+VIRSH_TUNINGS = ("6,1,30", "1,1,30")
 DRAW_PREFIX = "random-"
 DRAW_OVER_FLOOR = 2
 _KILLED_AT_S = {"source": 5, "destination": 6, "planner": 7}
@@ -210,6 +212,8 @@ FAST_HOSTS = [
 _REAL_GUESTS = _target("real-guests", _at_most(1.2, 40) | {"blackout_ms.p99": 100})
 _DEAD_HOSTS = _target("dead-hosts", {"restart_s.max": 20, "powered_off": 1}, at_least={"powered_off": 1})
 _NAMED = {case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS, _DEAD_HOSTS)}
+WITHOUT_DEVICES = _REAL_GUESTS.varied("real-guests-no-devices", {"vms.0.devices": []})
+REAL_GUESTS = [_REAL_GUESTS, WITHOUT_DEVICES]
 PUBLIC = [_NAMED.get(name) or Case(name, name) for name in _public_drains()]
 
 _FEWER_MIGRATIONS = {count: with_migrations(count) for count in (20, 200)}
@@ -240,4 +244,5 @@ PARTS = {
     "devices": list(BY_DEVICES.values()),
     "rollouts": ROLLOUTS,
     "fencing": FENCING,
+    "linux": REAL_GUESTS,
 }

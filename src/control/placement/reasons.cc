@@ -21,6 +21,18 @@ std::string in_words(const Requirements& wanted) {
   return fmt::format("{}{}", fmt::join(parts, " and "), wanted.reusable ? " with the reusable protocol" : "");
 }
 
+// Of its features, only those that no host offers; or all, if each is offered somewhere.
+Requirements lacking(Requirements wanted, FindRoom find_room) {
+  Names missing;
+  for (const std::string& feature : wanted.features) {
+    Requirements only_that = wanted;
+    only_that.features = {feature};
+    if (!find_room({only_that, {}})) missing.insert(feature);
+  }
+  if (!missing.empty()) wanted.features = missing;
+  return wanted;
+}
+
 std::string in_pool(const std::string& pool) {
   return pool.empty() ? "in the default pool" : "in pool " + pool;
 }
@@ -63,10 +75,11 @@ v1::Failure fits_nowhere(v1::Reason reason, const Need& need, FindRoom find_room
   }
   if (reason == v1::REASON_INCOMPATIBLE) {
     const bool pool_matters = pool && find_room({in_any_pool.requirements, {}});
-    return failure(reason,
-                   fmt::format("no host that could take it offers {}{}", in_words(need.requirements),
-                               pool_matters ? " " + in_pool(*pool) : ""),
-                   "add or uncordon a host that does");
+    return failure(
+        reason,
+        fmt::format("no host that could take it offers {}{}", in_words(lacking(need.requirements, find_room)),
+                    pool_matters ? " " + in_pool(*pool) : ""),
+        "add or uncordon a host that does");
   }
   return failure(reason, "no host that could take it has " + what_is_short(need, find_room),
                  "add or uncordon a host, or delete a VM");

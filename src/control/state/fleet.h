@@ -59,6 +59,10 @@ struct Cordon {
 // What a rollout has yet to do with a host. The lowest is the best to put a VM on.
 enum class Maintenance : uint8_t {
   kNone,
+  // A rollout is under way, and has nothing more to do with this host.
+  kSettled,
+  // The same, and it holds its share of its pool's load. Only placement tells these two apart.
+  kFilled,
   // It was reported done, but its agent has not answered since.
   kUnconfirmed,
   // It has yet to be begun, so a VM that is put there will have to move again.
@@ -146,6 +150,11 @@ inline bool is_finished(const v1::Migration& migration) {
   return migration.state() >= v1::Migration::COMPLETED;
 }
 
+// With its state, or without.
+inline bool has_moved(const v1::Migration& migration) {
+  return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::RELOCATED;
+}
+
 inline bool is_over(const v1::Drain& drain) {
   return drain.state() != v1::Drain::RUNNING && drain.state() != v1::Drain::PAUSED;
 }
@@ -163,15 +172,30 @@ const Value* find(const std::map<std::string, Value>& table, const std::string& 
   return found == table.end() ? nullptr : &found->second;
 }
 
+// In a large fleet a search of a std::map misses the cache at nearly every level. The keys are the map's own.
+template <typename Row>
+using Hashed = std::unordered_map<std::string_view, Row*>;
+
+template <typename Row>
+Row* find_in(const Hashed<Row>& rows, const std::string& name) {
+  const auto found = rows.find(name);
+  return found == rows.end() ? nullptr : found->second;
+}
+
 // Names, grouped by another name.
 class Index {
  public:
+  Index() = default;
+  Index(Index&&) = default;
+  Index& operator=(Index&&) = default;
+
   const Names& operator[](const std::string& group) const;
   const std::map<std::string, Names>& groups() const { return groups_; }
   void set(const std::string& group, const std::string& name, bool member);
 
  private:
   std::map<std::string, Names> groups_;
+  Hashed<Names> hashed_;
 };
 
 class Fleet : public store::Store::Follower {
@@ -189,8 +213,8 @@ class Fleet : public store::Store::Follower {
     virtual void on_migration(const Migration& /*migration*/) {}
     virtual void on_migration_expired(const std::string& /*name*/) {}
     virtual void on_drain(const Drain& /*drain*/) {}
-    // Its record or one of its steps changed.
     virtual void on_rollout() {}
+    virtual void on_rollout_step(const Host& /*host*/) {}
     // An operator changed a link's or an uplink's capacity or cap. A drain's cap comes with on_drain.
     virtual void on_bandwidth() {}
     virtual void on_member(const Member& /*member*/) {}
@@ -230,8 +254,8 @@ class Fleet : public store::Store::Follower {
   // Null if there is none.
   const Host* host(const std::string& name) const;
   const Vm* vm(const std::string& name) const { return find_in(hashed_vms_, name); }
-  const Migration* migration(const std::string& name) const { return find(migrations_, name); }
-  const Drain* drain(const std::string& name) const { return find(drains_, name); }
+  const Migration* migration(const std::string& name) const { return find_in(hashed_migrations_, name); }
+  const Drain* drain(const std::string& name) const { return find_in(hashed_drains_, name); }
   const Cordon* cordon(const std::string& name) const { return find(cordons_, name); }
   const Rollout* rollout(const std::string& name) const;
 
@@ -244,6 +268,7 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Vm>& vms() const { return vms_; }
   const std::map<std::string, Migration>& migrations() const { return migrations_; }
   const std::map<std::string, Drain>& drains() const { return drains_; }
+  const std::map<std::string, Cordon>& cordons() const { return cordons_; }
   const std::map<std::string, Rollout>& rollouts() const { return rollouts_; }
   const std::map<std::string, Receipt>& receipts() const { return receipts_; }
   const std::map<std::string, Revocation>& revocations() const { return revocations_; }
@@ -270,6 +295,8 @@ class Fleet : public store::Store::Follower {
   // The hosts of each, by its name.
   const std::map<std::string, Names>& racks() const { return hosts_by_rack_.groups(); }
   const Names& hosts_in_rack(const std::string& rack) const { return hosts_by_rack_[rack]; }
+  // Those that carry the rarest of the selector's labels. It must have some.
+  const Names& hosts_that_may_match(const v1::HostSelector& selector) const;
   // Unreachable, fenced or removed.
   const Names& hosts_not_up() const { return not_up_; }
   const Names& unreachable_hosts() const { return unreachable_; }
@@ -320,15 +347,6 @@ class Fleet : public store::Store::Follower {
  private:
   using Counts = std::map<uint64_t, size_t>;
 
-  // In a large fleet a search of a std::map misses the cache at nearly every level. The keys are the map's own.
-  template <typename Row>
-  using Hashed = std::unordered_map<std::string_view, Row*>;
-
-  template <typename Row>
-  static Row* find_in(const Hashed<Row>& rows, const std::string& name) {
-    const auto found = rows.find(name);
-    return found == rows.end() ? nullptr : found->second;
-  }
   static size_t count_in(const Counts& counts, uint64_t key) { return counts.contains(key) ? counts.at(key) : 0; }
   void put(const store::Entry& entry);
   // A null `value` erases.
@@ -360,6 +378,7 @@ class Fleet : public store::Store::Follower {
   void apply_unrecorded(Host& host, const std::string& value, Revision revision);
   void apply_progress(const std::string& value, Revision revision);
   static void apply_booking(Host& host, store::Entry booking);
+  void index(const Host& host, bool present);
   void index(const Vm& vm, bool present);
   void index(const Migration& migration, bool present);
   void index(const Receipt& receipt, bool present);
@@ -385,6 +404,8 @@ class Fleet : public store::Store::Follower {
   Hashed<Vm> hashed_vms_;
   std::map<std::string, Migration> migrations_;
   std::map<std::string, Drain> drains_;
+  Hashed<Migration> hashed_migrations_;
+  Hashed<Drain> hashed_drains_;
   std::map<std::string, Rollout> rollouts_;
   // Of rollouts and their steps.
   size_t rollout_records_ = 0;
@@ -408,6 +429,8 @@ class Fleet : public store::Store::Follower {
   Revision quorum_revision_ = 0;
 
   Index hosts_by_rack_;
+  // By "key=value".
+  Index hosts_by_label_;
   Names not_up_;
   Names unreachable_;
   Names fenced_;
@@ -440,7 +463,10 @@ class Fleet : public store::Store::Follower {
 };
 
 bool carries_labels(const Host& host, const v1::HostSelector& selector);
-// Only a selector with nothing but labels costs a look at the whole fleet. An empty one matches no host.
+inline bool has_only_labels(const v1::HostSelector& selector) {
+  return selector.hosts().empty() && selector.racks().empty() && !selector.labels().empty();
+}
+// An empty selector matches no host.
 Names matching_hosts(const v1::HostSelector& selector, const Fleet& fleet);
 
 }  // namespace baton::control

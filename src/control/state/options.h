@@ -34,6 +34,8 @@ struct Options {
   size_t standbys_from_hosts = 500;
   // How many hosts' power devices it uses at once. Each call is a process.
   size_t power_calls = 64;
+  // In a fleet of at least this many, only the planner hears hosts' traffic. It tells the others its forecasts.
+  size_t large_from_hosts = 2000;
   // How long finished migrations and drains are kept.
   Duration keep_finished = 1h;
   // How long idempotency keys and the audit trail are kept.

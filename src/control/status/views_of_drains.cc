@@ -92,14 +92,15 @@ void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::W
 // The migrations that may yet take a VM from these hosts of the drain.
 std::vector<std::string> running_from(const Names& hosts, const Drain& drain, const Fleet& fleet) {
   std::vector<std::string> names;
-  for (const std::string& name : fleet.unfinished_migrations()) {
-    const v1::Migration& migration = fleet.migration(name)->stored();
-    const std::string& source = migration.source();
-    if (migration.state() != v1::Migration::RUNNING || !hosts.contains(source) || !drain.hosts.contains(source))
-      continue;
-    // One that has reached another of the drain's hosts is counted there.
-    const Vm* vm = fleet.vm(migration.vm());
-    if (vm && (vm->owner->name == source || !drain.hosts.contains(vm->owner->name))) names.push_back(name);
+  for (const std::string& source : hosts) {
+    if (!drain.hosts.contains(source)) continue;
+    for (const std::string& name : fleet.migrations_of_host(source)) {
+      const v1::Migration& migration = fleet.migration(name)->stored();
+      if (migration.state() != v1::Migration::RUNNING || migration.source() != source) continue;
+      // One that has reached another of the drain's hosts is counted there.
+      const Vm* vm = fleet.vm(migration.vm());
+      if (vm && (vm->owner->name == source || !drain.hosts.contains(vm->owner->name))) names.push_back(name);
+    }
   }
   return names;
 }
@@ -107,7 +108,7 @@ std::vector<std::string> running_from(const Names& hosts, const Drain& drain, co
 bool has_landed_on(const Names& hosts, const Migration& migration, const Fleet& fleet) {
   const v1::Migration& stored = migration.stored();
   if (!hosts.contains(stored.destination())) return false;
-  if (is_finished(stored)) return stored.state() == v1::Migration::COMPLETED;
+  if (is_finished(stored)) return has_moved(stored);
   const Vm* vm = fleet.vm(stored.vm());
   return vm && vm->owner->name == stored.destination();
 }
@@ -183,7 +184,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
   for (const auto& name : fleet_.migrations_of_host(host.name)) {
     const v1::Migration& migration = fleet_.migration(name)->stored();
     const Vm* vm = fleet_.vm(migration.vm());
-    const bool completed = migration.state() == v1::Migration::COMPLETED;
+    const bool completed = has_moved(migration);
     if (migration.source() != host.name || (is_finished(migration) && !completed)) continue;
     if (fleet_.migration(name)->record.released_vm()) continue;
     if (completed && fleet_.migration(name)->record.finished().order() < drain.record.created().order()) continue;
@@ -256,19 +257,23 @@ const v1::Drain& Views::recount(const Drain& drain) const {
     if (has_landed_on(drain.hosts, *migration, fleet_) ||
         std::ranges::count(drain.record.undrained_arrivals(), name) > 0) {
       census.view.set_vms_total(std::max(census.view.vms_total(), 1U) - 1);
-    } else if (migration->stored().state() == v1::Migration::COMPLETED) {
+    } else if (has_moved(migration->stored())) {
       census.view.set_vms_moved(census.view.vms_moved() + 1);
     }
   }
   for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
-  if (!shown_.contains(drain.name)) {
+  if (shown_.size() > 2 * fleet_.drains().size()) {
     std::erase_if(shown_, [this](const auto& each) { return !fleet_.drain(each.first); });
   }
   Shown& shown = shown_[drain.name];
   const double percent =
       (100.0 * census.view.vms_moved() + census.percent_moving) / std::max(census.view.vms_total(), 1U);
   census.view.set_percent_done(std::clamp(percent, fleet_.percent_done(drain.name), kMostPercentUnfinished));
-  census.forecast.write_to(census.view);
+  if (only_planner_hears_traffic(context_) && fleet_.planner().value != context_.options.name) {
+    reports_.add_planners_forecast(census.view);
+  } else {
+    census.forecast.write_to(census.view);
+  }
   if (census.not_due || census.without_room) census.view.clear_seconds_left();
   shorten(census.view);
   census.view.set_waiting_for(wait_of(drain, census));
@@ -279,10 +284,6 @@ const v1::Drain& Views::recount(const Drain& drain) const {
 const v1::Drain& Views::recent_count(const Drain& drain) const {
   const Shown* shown = find(shown_, drain.name);
   return shown && shown->revision == drain.revision && context_.now() < shown->stale_at ? shown->view : recount(drain);
-}
-
-double Views::count_percent_done(const Drain& drain) const {
-  return recent_count(drain).percent_done();
 }
 
 v1::Drain Views::of(const Drain& drain) const {

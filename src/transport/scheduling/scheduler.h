@@ -109,6 +109,7 @@ class Scheduler {
     // See watch_pause.
     Time paused_at = kNever;
     bool pause_is_behind = false;
+    bool warmed_up = false;
 
     // What it will have sent by the end of its round.
     Bytes cost() const { return outflow.sent() + outflow.round_left(); }
@@ -133,6 +134,7 @@ class Scheduler {
   bool uses_reservation(const Entry& entry) const;
   void tend_reservation(Time now);
   void review_contention(Time now);
+  void warm_up(Time now, Entry& entry);
   Time tend_pauses(Time now);
   Time watch_queues(Time now);
   Time ping_every(Time now, const Entry& entry, Duration period);
@@ -149,6 +151,7 @@ class Scheduler {
   void pad(Time now, Entry& entry, Channel channel, Bytes bytes);
   void send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk);
   Rate share() const { return {static_cast<double>(allowance_.share_bytes_per_s())}; }
+  bool rack_is_the_limit() const { return share().known() && share() < meter_.best(); }
   // Another host of its rack holds a reservation.
   bool gives_way() const {
     return controller_listens_ && allowance_.rack_reservation() != 0 && allowance_.reservation() == 0;
