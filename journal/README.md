@@ -49,6 +49,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [safe-to-reboot](safe-to-reboot.md): cordons with owners, and what it takes to call a host empty
 - [proof-that-a-run-ended](proof-that-a-run-ended.md): what tells a restarted host from its clone
 - [failed-starts](failed-starts.md): when a VM that is down may be given to another host
+- [power-fencing](power-fencing.md): a fence rests only on a reading of "off", and a beat on the storage keeps sound hosts on
+- [events](events.md): each event rides in the transaction that causes it
 - [stall-detector](stall-detector.md): four detectors on the same schedules
 - [legacy-acknowledgment](legacy-acknowledgment.md): spent first, or last
 - [state-as-a-function](state-as-a-function.md): why a journal compacts to one entry
