@@ -106,13 +106,31 @@ All on a shared machine at loads of 25 to 250, so no time here is a benchmark.
 | `real-guests-faults.toml`, seeds 1 to 11, 16 faults each | Nine passed. Seeds 8 and 9 each had one pause over its budget, of 322 and 925 ms, and broke nothing else |
 
 In those two, `baton-qemu` took 76 and 786 ms from the grant to `cont`, where it usually takes 0.2. It asked the tap for its header's size there, and every ioctl on a
-tap waits for the kernel's one lock on all network devices, which each tap that is made or removed holds. That call now comes before the grant. The cause is inferred
-from the code, not traced. Those two seeds then passed, once each, and the others were not run again. QEMU makes such calls itself, as it loads a NIC and perhaps as it starts one.
+tap waits for the kernel's one lock on all network devices, which each tap that is made or removed holds. That call now comes before the grant. The stall itself was never traced. But `strace` of
+both processes, in two migrations and six undone pauses, shows all eight ioctls on the tap before the source gives up, where the watchdog still covers them, and none from then
+until the guest runs, nor as a source resumes.
+
+## On the new transport
+
+8b7192da, on a shared machine at loads of 180 to 500, unless a row says otherwise.
+
+| Run | Result |
+| --- | --- |
+| `real-guests-faults.toml`, seeds 7501 to 7510. It now also kills QEMU and `baton-qemu`, on either host, in each of the five phases | All passed: 360 faults, 836 migrations, 174 restarts, and none of 21,176 synced writes lost. The longest pause with no fault was 111 ms. Seeds 7100 to 7106 had passed on earlier commits |
+| `real-guests-100.toml`, seed 7401 | 100 at once, all completed at their first attempt, and no connection broke. Pause p99 78 ms. The emulators were starved: 3.5 times the floor, and blackouts of 1.5 s, 3.9 s at worst |
+| 1,000 migrations with all memory compared, at 95ba386a | No difference, 194 undone pauses, no attempt lost |
+| A page zeroed on the destination during the pause | A checksum mismatch ends the attempt, and the guest runs on. It is now a test |
+| A guest that dirties 100 MiB/s on a link of 400 Mbit/s, on an earlier commit | With the default allowance it lost 600 ms to throttling, and its migration ended as `stalled`. With `needs_throttle` it moved in 7 s, and lost 1.4 s |
+
+At such loads a restarted guest can take a minute to boot. In five of the ten seeds, over half of the migrations with no fault recorded no wait of a client,
+which we take to mean that their guest was still booting. A quiet machine would put more writes in the faults' way. A killed process also leaves the host's page cache, so
+these runs show that Baton never runs a stale copy on a disk, and not that the storage keeps what is synced.
+
+The small fault workload that the tests run is a drain of one guest at a time, and not timed migrations. A drain tries again until it is done, so every fault finds its phase however slow the machine is.
 
 ## Not done
 
-- No benchmark of `real-guests.toml` on a quiet machine, no comparison with `virsh migrate`, and no finished drain of 100 guests at once.
+- The pause and the blackout [miss their targets](against-virsh.md). The 100 guests have not been timed on a quiet machine.
 - A flush of the disks just before the pause might shorten it. The stock Debian's longer pauses were not looked into.
-- `baton-qemu` does not check the host's free memory, as `baton-vm` does. Only placement counts it.
 - `migration explain` and the progress view call QEMU's stream a device.
 - The console is not carried by the API, so it is reached only on the guest's host.
