@@ -153,6 +153,28 @@ already puts all that are waiting into one batch, and they are few beside those 
 
 The runner had limits of its own. Five workers took one host at a time, and each of six watches was sent every migration so far twice a minute.
 
+## The first 90 seconds at 40,000 hosts
+
+`rollout-fleet.toml` with no faults, once, on 32 cores that had no idle time (a load of about 110). It was stopped before the checker ran, so there is no verdict and no figure for the API.
+
+| Hosts a second | Migrations a second | A host's copy | From its last VM to a worker | Attempts lost | A controller |
+| --- | --- | --- | --- | --- | --- |
+| About 29; 1.3 times the floor needs 66 | 100 to 190 | 16 s, of 6.7 | 0.9 s | About 3%, all but one to undone pauses | 2.3 GiB |
+
+The planner's thread ran for 80 to 90% of the time, and those of the other five for 55 to 75%. Hosts were begun in time, but their migrations were not: 740 hosts were emptying with 200 migrations under way.
+In such a backlog two costs grow with the window again, since nearly every emptying host has VMs to place, and every drain is held back.
+
+| Share of the planner, in one profile of 5 s | What | Next |
+| --- | --- | --- |
+| 23% | `Drainer::plan`, of which starting migrations was a fifth | It has since been made to rest for each drain that it visits. That was not measured |
+| 15% | The rehearsal before each 24 beginnings | Rehearse once for several writes, or keep the draft between searches |
+| 15%, and 35% of the others | Applying the watch. Over half is `Placement::recount`, which leaves and enters its indexes even if nothing has changed | Return early. Controllers that do not plan could count a host only when they place a VM |
+| 6% | The progress of 740 drains, for the board | Leave out a rollout's drains |
+
+The web page was looked at in Chromium meanwhile. A rollout's view took 2 s to appear, from 180 kB of data, and its 1,000 racks fit a third of the screen. It said that the rollout waited for
+a few late agents, which held nothing up; it now says so only if no host is emptying. On the fleet's view, a rollout's drains fill the list, and those that the planner has yet to reach
+wrongly say that they wait for room.
+
 ## Drains with too little room
 
 A drain took from its fullest host first, and so left every host partly full. It now rehearses its hosts together and singly. Only if more VMs are left over together than
@@ -163,14 +185,24 @@ singly do they compete, and only then do some wait. The simpler test, whether an
 `baton-simulate --rollouts` ran 2,945 seeds with 165,369 migrations, and broke no rule. After the later changes to the transport and the store's watch, 1,002 more with 55,444 broke none. Only one
 rollout in seven ends with every host done, since workers fail hosts and most fleets have a VM that cannot move. So the trial also fails if a host that is easy to empty is left out.
 
+| Later runs | Migrations | Seeds that failed |
+| --- | --- | --- |
+| 95ba386a | 165,801 | 45001538 |
+| 7e7ad202, the least memory first | 110,805 | None |
+| With the retries and the even ending | 110,693 | None |
+| The same, with hashed indexes and less gossip | 277,031 | 45710666 |
+
+In none was a host ready with a VM on it, or a limit or a policy broken.
+
+Seed 45001538 of 95ba386a found a host that had returned, and was still blocked as fenced, since the window was full. A blocked host is now looked at without waiting for its turn.
+In seed 45710666, a request stayed unanswered after the rollout had finished and most voters had lost their disks. Baton then waits for an operator, but this trial's mends a lost quorum only while
+the rollout is unfinished. The trial has not been changed; `trial.cc` shows what it lacks.
+
 ## What remains
 
-- **No figure is from a quiet machine, and `rollout-fleet.toml` has not been run at its full size.** `scripts/bench rollouts` runs both. At 1,200 hosts a controller
-  already used half a core for 8 hosts a second, and the full file needs 83. At most 24 hosts are begun in a pass, which is 96 a second in a window of 1,000, and each such pass
-  rehearses every host that is emptying. Expect to have to change both.
-- The simulator has not run a million migrations of rollouts. It takes about 8 ms of a processor for each.
-- Only one order of hosts is built: racks in turn, and names in turn within each. The emptiest first would move fewer VMs twice in an uneven fleet. Nor is there a second way
-  of packing devices, or any measure of how evenly a fleet ends loaded.
-- The web page was looked at in Chromium with 6 real hosts, and with made-up data for 1,000 racks; not with 40,000 hosts behind it.
+- **`rollout-fleet.toml` has not been run to its end, and is likely to miss its target** until the costs above are cut. `rollout.toml` has not been timed since the order of hosts changed, and no figure in real time is from a quiet machine.
+- The simulator has not run a million migrations of rollouts on one commit. It takes about 8 ms of a processor for each.
+- Hosts whose VMs fail to move are blocked, not failed, so a cause that stops every migration does not halt a rollout. It goes on to disturb each VM once.
+- A voter of the store can be ready before another host has taken its vote, if it has no VMs. That costs time if most voters are in one window.
 - A rollout's limits and settings cannot be changed once it has started, and its reserve is not kept by pool or device model.
 - A drain of over 4,096 VMs does not empty whole hosts first. While a controller does not hear the planner, a host that makes room gets a part of the cap on top of the others'.
