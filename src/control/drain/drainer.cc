@@ -24,6 +24,8 @@ constexpr Duration kLookAtMirrorEvery = 2ms;
 constexpr size_t kStartsInOneTurn = 1024;
 // Planning visits every host of a drain, so a larger drain is planned less often.
 constexpr Duration kRestForEachHost = 5us;
+// Drains that the planner holds back are visited by every plan. A visit takes about a twentieth of this.
+constexpr Duration kRestForEachFurtherDrain = 100us;
 // Weights are worked out for all drains together. Among more than this, a new one with no cap waits for the tick.
 constexpr size_t kMostDrainsWeighedAtOnce = 16;
 constexpr double kLeastWeight = 0.05;
@@ -195,6 +197,7 @@ void Drainer::plan() {
   for (const Drain* drain : drains) {
     Job& job = jobs_.at(drain->name);
     next_plan_ += kRestForEachHost * job.sources.size();
+    if (drain != drains.front()) next_plan_ += kRestForEachFurtherDrain;
     for (auto& [host, source] : job.sources) {
       if (source.stale) survey(source, *drain);
     }

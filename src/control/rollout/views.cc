@@ -57,7 +57,9 @@ std::string wait_of(const Rollout& rollout, v1::Rollout& view, const Context& co
   std::vector<const Host*> away;
   for (const std::string& name : rollout.not_back) {
     const Host* host = context.fleet.host(name);
-    if (!host->up() || is_slow_to_answer(rollout.step(name), context.clock)) away.push_back(host);
+    // In a wide window some agent is always a little late, which holds nothing up.
+    const bool holds_it_up = view.counts().emptying() == 0 && is_slow_to_answer(rollout.step(name), context.clock);
+    if (!host->up() || holds_it_up) away.push_back(host);
   }
   if (!away.empty()) {
     return fmt::format("{}{} to return or be fenced: done, but {}", away.front()->name,
