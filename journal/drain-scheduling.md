@@ -168,6 +168,26 @@ same two seeds at a load average of 50 to 80. Two later seeds gave 1.43 and 1.24
 
 As kept, `few-spares` all at once takes 1.19 and withdraws 7 or 8 attempts.
 
+## Redirections between equal hosts
+
+With the new transport, equal hosts lost attempts in most drains of one rack behind a full uplink (10 sources, 14 destinations and 140 VMs, a quarter of `drain-500`).
+Printing each verdict showed two gaps in the model.
+
+- **The source's rack.** A host with little left has a small weight. One sent 2 MiB/s after a peak of 15, and the difference was blamed on its destinations, though its neighbours had it.
+  What a source sends below its peak now counts only as far as its rack is below its own.
+- **"While."** The plateau had to last, but one report of unused rate was enough, and the verdict was remembered. That too must now last.
+
+| Seeds, at a load of 50 to 270 | Runs that redirected | Attempts |
+| --- | --- | --- |
+| Before: 4 to 15 | 7 of 12 | 56 |
+| The rack alone: 4 and 5 | 2 of 2 | 15 lost |
+| Both: 4 to 15 | 1 of 12 | 4 |
+
+On `few-spares` at a fifth of its size, all at once, three seeds took 1.14, 1.19 and 1.16 times the floor before, and 1.20, 1.19 and 1.15 after. `mixed-destinations` was not run again.
+
+**Open.** The rule still assumes that a source's paths get about equal rates. They get rates in proportion to their windows, which can stay uneven. Only the source can tell that from a full destination.
+Asking for more evidence here would miss `few-spares`, whose thin host is nearly half as fast as the others.
+
 ## The order of attempts that start together
 
 `ack-race` has VMs that need 1.7 s whatever the link does, in a drain whose floor is 1.8 s. The drain starts them first,

@@ -209,5 +209,5 @@ The third run of d02db4e4 does not count, since one pause took 304 ms. The other
 between 161 and 184 ms. Each commit ran under its own runner, and [the new runner](measuring-a-drain-fairly.md) alone accounts for most of that,
 and for part of the shorter pauses.
 
-**Open.** Redirection sometimes withdraws about four attempts between equal hosts that are short of processors, on `short-queues` and on `drain-2000`. The two `short-queues-…`
+**Open.** Redirection sometimes withdraws about four attempts between equal hosts that are short of processors, on `short-queues` and on `drain-2000` ([now rarer](drain-scheduling.md#redirections-between-equal-hosts)). The two `short-queues-…`
 reproductions and `many-device-processes-…` passed, but were not run the twenty times that would show a fix.

@@ -43,11 +43,10 @@ everything else of that round, so no figure here belongs to one change. Reads we
 | **Attempts lost** | 1, 0, 3 | **468, 399, 400** | |
 | The cores waited for the machine's host, s | 20, 6, 15 | 14, 15, 4 | |
 
-**The drain has become worse, and the cause is not known.** In each later run, 370 to 440 attempts ended with a pause that was undone, and 22 to 29 were redirected from a host that was wrongly taken for slow.
+**The drain had become worse.** [The cause](bugs/hollow-links-kept-a-long-queue.md) was found later. In each later run, 370 to 440 attempts ended with a pause that was undone, and 22 to 29 were redirected from a host that was wrongly taken for slow.
 In the first, 6 also ran out of time for lack of bandwidth, and the run had not ended when it was stopped after 500 s. Hollow processes lagged by over 100 ms only 3 to 10 times a run.
 
 Both kinds of loss also showed before the new transport came in, in one run with standby streams at a load of 100 ([a-busy-controller](a-busy-controller.md#a-regression-between-dec5fe2-and-020)).
-So first run 6aaebab5, which has standby streams and the old transport. The whole drain into 9,800 hosts should be enough.
 
 ## Hedged reads
 
