@@ -25,6 +25,9 @@ constexpr double kNewestShare = 0.25;
 constexpr double kLeastChange = 0.02;
 // Hosts that give way to a reservation keep this much of the rack, since reservations may follow one another for ever.
 constexpr double kLeastLeftOver = 0.15;
+// A pause may need more than the rest. So one reservation in a few has nearly everything, for its first second.
+constexpr uint64_t kReservationsToAWholeOne = 3;
+constexpr double kLeftOverByAWholeOne = 0.02;
 // A cap leaves the network idle and does not hold a pause back, so there the others need not stop for a reservation.
 constexpr double kReservedWeightUnderACap = 2;
 // A host may exceed its share but not its part of a cap, and the last VMs of a drain have deadlines too.
@@ -165,18 +168,23 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
   for (size_t i = 0; i < senders.size(); ++i) {
     const Sender& sender = *senders[i];
     const Rate most = lower(own_cap(*sender.host), kUnlimited);
+    const bool idle = sender.traffic.limit() == cluster::Traffic::IDLE;
+    const bool silent =
+        idle && sender.traffic.bytes_per_s() == 0 && sender.heard_at - sender.sending_since > kTimeToShow;
     const Rate demand = demand_of(sender.traffic);
     const double weight = drain_part(*sender.host).weight;
     const bool needs_room = reserved[i].known() && sender.traffic.limit() != cluster::Traffic::CAP;
     if (needs_room) unreserved -= reserved[i].bytes_per_s / std::max(capacity, reserved[i]).bytes_per_s;
     // A host that the network holds back may only be losing to its neighbours, so it keeps its whole share.
-    const bool idle = sender.traffic.limit() == cluster::Traffic::IDLE;
     for_shares.push_back({weight, reserved[i].known() ? Rate{} : idle ? std::min(most, demand) : most});
     const double under_cap = std::max(weight, kLeastWeightUnderACap);
-    for_caps.push_back(reserved[i].known() ? RateClaim{under_cap * kReservedWeightUnderACap, most}
-                                           : RateClaim{under_cap, std::min(most, std::max(demand, least_of_cap))});
+    for_caps.push_back(reserved[i].known()
+                           ? RateClaim{under_cap * kReservedWeightUnderACap, most}
+                           : RateClaim{under_cap, std::min(most, std::max(silent ? Rate{} : demand, least_of_cap))});
   }
-  const Rate left_over{capacity.bytes_per_s * std::max(unreserved, kLeastLeftOver)};
+  const auto just_granted = [&](const Sender* sender) { return context_.now() - sender->granted_at < kTimeToShow; };
+  const bool whole = rack.reservations % kReservationsToAWholeOne == 0 && std::ranges::any_of(senders, just_granted);
+  const Rate left_over{capacity.bytes_per_s * std::max(unreserved, whole ? kLeftOverByAWholeOne : kLeastLeftOver)};
   const auto shares = divide(unreserved < 1 ? left_over : most_sent, for_shares);
   const auto caps = divide(rack_cap, for_caps);
   for (size_t i = 0; i < senders.size(); ++i) {

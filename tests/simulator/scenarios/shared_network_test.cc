@@ -303,13 +303,13 @@ TEST_F(SharedNetwork, TenantsKeepTwoFifthsOfAnUplinkThatIsDeclared) {
   }
 }
 
-TEST_F(SharedNetwork, AVmWhosePauseNeedsFourFifthsOfTheUplinkMovesWhileOtherHostsOfItsRackAreSending) {
+void expect_move_while_the_rack_sends(double share_of_uplink) {
   Scenario scenario = uneven_rack();
   scenario.fleet.uplink = kLink;
   scenario.vms.clear();
   scenario.settings.set_pause_budget_ms(300);
   // A pause must be predicted to take no more than 240 ms of that budget.
-  const Bytes final_state = Rate{0.8 * kLink.bytes_per_s}.in(240ms);
+  const Bytes final_state = Rate{share_of_uplink * kLink.bytes_per_s}.in(240ms);
   *scenario.add_vm(host_name(0), 1_MiB).spec.add_devices() =
       parse<v1::DeviceGroup>(fmt::format("count: 1 model: 'a1' final_bytes: {}", final_state.count()));
   scenario.add_vm(host_name(2), 256_MiB);
@@ -326,6 +326,14 @@ TEST_F(SharedNetwork, AVmWhosePauseNeedsFourFifthsOfTheUplinkMovesWhileOtherHost
   EXPECT_EQ(owner(2), host_name(4));
   stage.run_until_migrations_finish(60s);
   stage.expect_completed(3);
+}
+
+TEST_F(SharedNetwork, AVmWhosePauseNeedsFourFifthsOfTheUplinkMovesWhileOtherHostsOfItsRackAreSending) {
+  expect_move_while_the_rack_sends(0.8);
+}
+
+TEST_F(SharedNetwork, SoDoesOneThatNeedsNineTenths) {
+  expect_move_while_the_rack_sends(0.9);
 }
 
 TEST_F(SharedNetwork, ADrainKeepsToItsCap) {

@@ -303,10 +303,9 @@ TEST(Starvation, AVmUnderARacksCapIsNotHeldUpByOtherHostsSmallVms) {
   constexpr Duration kAllowed = 10s;
   EXPECT_LT(move_under_a_racks_cap({}), kAllowed);
   const Duration beside_resends = move_under_a_racks_cap(std::vector(8, resends));
-  const Duration beside_idle_hosts = move_under_a_racks_cap(std::vector(4, sends_nothing));
+  EXPECT_LT(move_under_a_racks_cap(std::vector(4, sends_nothing)), kAllowed);
   // Expected to fail: the bug is open, and among the README's known issues.
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_resends, kAllowed), "beside_resends");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_idle_hosts, kAllowed), "beside_idle_hosts");
 }
 
 // The guest rewrites a hot set that the link carries in 40 ms, and nothing else migrates.
