@@ -105,6 +105,13 @@ absl::StatusOr<Names> hosts_to_maintain(Parts& parts, const v1::StartRolloutRequ
   return hosts;
 }
 
+// No rollout uses the room that is kept for restarts.
+v1::StartRolloutRequest with_reserve(v1::StartRolloutRequest request, const Parts& parts) {
+  const uint32_t for_restarts = parts.power.table.policy().reserve_percent();
+  request.mutable_limits()->set_reserve_percent(std::max(request.limits().reserve_percent(), for_restarts));
+  return request;
+}
+
 absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartRolloutRequest& request) {
   const Context& context = parts.context;
   cluster::RolloutRecord record;
@@ -165,24 +172,6 @@ void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& reque
       [&parts](const auto& names) { return rollout_of_receipt(parts, names[0]); });
 }
 
-// READY is what the planner last saw, so safety is checked again here. The search begins at a host that `draw` picks,
-// so that workers who ask at once do not all try for the same.
-const Host* host_to_take(const Parts& parts, const Rollout& rollout, uint64_t draw = 0) {
-  const Names& ready = rollout.hosts_in[RolloutHost::READY];
-  if (rollout.state() != v1::Rollout::RUNNING || ready.empty()) return nullptr;
-  auto next = std::next(ready.begin(), static_cast<ptrdiff_t>(draw % ready.size()));
-  for (size_t left = ready.size(); left > 0; --left) {
-    if (next == ready.end()) next = ready.begin();
-    const std::string& name = *next++;
-    const RolloutStep& step = rollout.step(name);
-    if (lease_left(step, parts.context.clock) > 0s) continue;
-    const Host& host = parts.context.fleet.hosts().at(name);
-    if (!has_cordon(host, step.record.drain())) continue;
-    if (reboot_hazard(host, parts.context, parts.reports) == RebootHazard::kNone) return &host;
-  }
-  return nullptr;
-}
-
 absl::Status clock_is_unset() {
   return ask_again("this controller has just started, and cannot time a lease yet; repeat the call");
 }
@@ -194,7 +183,7 @@ absl::StatusOr<Calls::Write> plan_take(Parts& parts, const Caller& caller, const
   if (!rollout) return not_found("rollout", request.rollout());
   if (const auto seen = revision_seen(request.etag(), context); !seen.ok()) return seen.status();
   if (!context.clock.is_set()) return clock_is_unset();
-  const Host* host = host_to_take(parts, *rollout, context.new_id());
+  const Host* host = parts.ready_hosts.choose(*rollout, context.new_id());
   if (!host) return Calls::Write{.about = {rollout->name}, .detail = "no host was ready"};
 
   cluster::RolloutStepRecord step = rollout->step(host->name).record;
@@ -211,6 +200,8 @@ absl::StatusOr<Calls::Write> plan_take(Parts& parts, const Caller& caller, const
                      .detail = step.worker(),
                      .decides = {step_of(*rollout, host->name)}};
   put_step(write.transaction, *rollout, host->name, step);
+  parts.ready_hosts.on_offer(*host);
+  write.afterwards = [&parts, host](const store::Outcome&) { parts.ready_hosts.on_outcome(*host); };
   return write;
 }
 
@@ -316,15 +307,16 @@ void Api::start_rollout(const Caller& caller, v1::StartRolloutRequest request, R
   if (absl::Status status = validate_start(request); !status.ok()) return reply(status);
   if (request.dry_run()) {
     return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Rollout> {
-      const absl::StatusOr<Names> hosts = hosts_to_maintain(parts_, request);
+      const absl::StatusOr<Names> hosts = hosts_to_maintain(parts_, with_reserve(request, parts_));
       if (!hosts.ok()) return hosts.status();
-      v1::Rollout rollout = describe_rollout(request);
+      v1::Rollout rollout = describe_rollout(with_reserve(request, parts_));
       rollout.set_spare_percent(parts_.spare_room.percent_without({}));
       return rehearse_rollout(std::move(rollout), *hosts, parts_.context.fleet, parts_.placement);
     });
   }
   parts_.calls.change(
-      {caller, "StartRollout", request}, std::move(reply), [this, request] { return plan_start(parts_, request); },
+      {caller, "StartRollout", request}, std::move(reply),
+      [this, request] { return plan_start(parts_, with_reserve(request, parts_)); },
       [this](const auto& names) { return rollout_of_receipt(parts_, names[0]); });
 }
 
@@ -368,7 +360,9 @@ void Api::list_rollout_hosts(v1::ListRolloutHostsRequest request, Reply<v1::List
       bytes.count(*response.add_hosts() = views_of(parts_).host(*rollout, name));
       return true;
     };
-    response.set_next_page_token(fill_page(rollout->members, request.page(), add, bytes));
+    const bool one_state = request.states_size() == 1 && RolloutHost::State_IsValid(request.states(0));
+    response.set_next_page_token(one_state ? fill_page(rollout->hosts_in[request.states(0)], request.page(), add, bytes)
+                                           : fill_page(rollout->members, request.page(), add, bytes));
     return response;
   });
 }
@@ -398,7 +392,7 @@ void Api::take_rollout_host(const Caller& caller, v1::TakeRolloutHostRequest req
     // Idle workers ask often, so a call that finds nothing leaves no receipt.
     const Fleet& fleet = parts_.context.fleet;
     const Rollout* rollout = fleet.rollout(request.rollout());
-    if (rollout && !fleet.receipts().contains(request.idempotency_key()) && !host_to_take(parts_, *rollout))
+    if (rollout && !fleet.receipts().contains(request.idempotency_key()) && !parts_.ready_hosts.choose(*rollout))
       return reply(answer_take(parts_, rollout->name, ""));
     parts_.calls.change(
         {caller, "TakeRolloutHost", request}, reply,

@@ -15,6 +15,19 @@ void add(std::array<double, 3>& total, const std::array<double, 3>& amounts, dou
   for (size_t i = 0; i < total.size(); ++i) total[i] += sign * amounts[i];
 }
 
+// One with an attempt has its room at the destination already.
+void take_room_for_vms(std::array<double, 3>& free, const Host& host) {
+  for (const Vm* vm : host.vms) {
+    if (vm->owner == &host && !vm->record.has_attempt()) add(free, amounts_of(vm->resources), -1);
+  }
+}
+
+bool is_emptying(const Host& host, const Fleet& fleet) {
+  return host.cordoned() && std::ranges::any_of(fleet.rollouts(), [&](const auto& entry) {
+           return entry.second.hosts_in[v1::RolloutHost::EMPTYING].contains(host.name);
+         });
+}
+
 }  // namespace
 
 void SpareRoom::on_host_load(const Host& host) {
@@ -22,6 +35,7 @@ void SpareRoom::on_host_load(const Host& host) {
   const Resources limits = host.in_service() ? Resources::of(host.spec()) : Resources{};
   Share share{.capacity = amounts_of(limits)};
   if (host.up() && !host.cordoned()) share.free = amounts_of(limits - fleet_.used_on(host));
+  if (is_emptying(host, fleet_)) take_room_for_vms(share.free, host);
   const Share before = std::exchange(shares_[&host], share);
   add(total_.capacity, before.capacity, -1);
   add(total_.capacity, share.capacity, 1);
@@ -29,7 +43,7 @@ void SpareRoom::on_host_load(const Host& host) {
   add(total_.free, share.free, 1);
 }
 
-double SpareRoom::percent_without(const Names& hosts) {
+double SpareRoom::percent_without(const Names& hosts, const Resources& also_taken) {
   if (!std::exchange(counting_, true)) {
     for (const auto& [name, host] : fleet_.hosts()) on_host_load(host);
   }
@@ -37,11 +51,9 @@ double SpareRoom::percent_without(const Names& hosts) {
   for (const std::string& name : hosts) {
     const Host& host = fleet_.hosts().at(name);
     add(free, shares_[&host].free, -1);
-    for (const Vm* vm : host.vms) {
-      // One with an attempt has its room at the destination already.
-      if (vm->owner == &host && !vm->record.has_attempt()) add(free, amounts_of(vm->resources), -1);
-    }
+    take_room_for_vms(free, host);
   }
+  add(free, amounts_of(also_taken), -1);
   double percent = 100;
   for (size_t i = 0; i < free.size(); ++i) {
     if (total_.capacity[i] >= 1) percent = std::min(percent, 100 * free[i] / total_.capacity[i]);
