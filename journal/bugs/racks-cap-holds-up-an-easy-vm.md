@@ -12,4 +12,6 @@ Four such hosts make a move of 3.4 s take 16.
 **Tried.** A quarter of a part for such a host. The seed fails all the same. To divide a cap by what each host has waiting would change every capped drain, and was not tried.
 The VM is late, or fails at a short deadline and runs on. Nothing is lost.
 
-**Test.** `Starvation.AVmUnderARacksCapIsNotHeldUpByOtherHostsSmallVms` has both cases, and is expected to fail.
+**Test.** `Starvation.AVmUnderARacksCapIsNotHeldUpByOtherHostsSmallVms` has both cases. They pass now that a host which has sent nothing for a second
+keeps only a quarter of a part. Beside four such hosts the move takes 5.4 s, and beside twelve 5.9. The first way is still open: beside the test's eight hosts that
+send the same state again and again it takes 9.0 s of the 10 allowed, but beside nine 10.4, and beside twelve 17. The seed was not replayed.

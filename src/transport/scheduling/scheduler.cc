@@ -584,12 +584,11 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
               .only_workers = fast,
               .pause_size = entry.outflow.demand().pause_size});
   const Duration met = std::chrono::floor<std::chrono::milliseconds>(path.round_trip());
-  peers_.set_options(
-      entry.link,
-      {.paused = paused,
-       .paced = contention_.lossy() || (path.window() > kLargestBurst && for_threads < kManyThreads),
-       .bold = uses_reservation(entry) || contention_.bold() || path.idle_trip() > kLongTrip * tuning_.slack,
-       .local_queue = contention_.shares_its_link() ? met : Duration{}});
+  peers_.set_options(entry.link, {.paused = paused,
+                                  .paced = contention_.lossy() || for_threads < kManyThreads,
+                                  .bold = uses_reservation(entry) || contention_.bold() ||
+                                          path.idle_trip() > kLongTrip * tuning_.slack,
+                                  .local_queue = contention_.shares_its_link() ? met : Duration{}});
 
   const bool spares = contention_.lossy() && entry.route->takes_repeats;
   const Channel wanted = std::min(std::max(channels, spares ? kChannelsWithSpares : 1), tuning_.channels);

@@ -302,10 +302,8 @@ TEST(Starvation, AVmUnderARacksCapIsNotHeldUpByOtherHostsSmallVms) {
   // The simulator allows 6 s, and just over 3 s for one copy of the others' state.
   constexpr Duration kAllowed = 10s;
   EXPECT_LT(move_under_a_racks_cap({}), kAllowed);
-  const Duration beside_resends = move_under_a_racks_cap(std::vector(8, resends));
+  EXPECT_LT(move_under_a_racks_cap(std::vector(8, resends)), kAllowed);
   EXPECT_LT(move_under_a_racks_cap(std::vector(4, sends_nothing)), kAllowed);
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_resends, kAllowed), "beside_resends");
 }
 
 // The guest rewrites a hot set that the link carries in 40 ms, and nothing else migrates.
