@@ -1,7 +1,8 @@
 # The journal
 
 One file for each decision: the problem, what was tried, the numbers, and what we got wrong. Most figures were taken on
-a 32-core machine that was busy with other work, and say so. Those from a quiet one are in [the results](../docs/results.md).
+a 32-core machine that was busy with other work, and say so. Those from a quiet one are in [the results](../docs/results.md),
+and the older ones that some entries point to are in `git show 95ba386a:docs/results.md`.
 
 [bugs/](bugs/) has a file for each bug that was found once Baton was feature-complete: how it showed, its cause, its fix, its test, and
 what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, and [reviews/](reviews/) has the attempts to break the fixes.
@@ -10,6 +11,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 
 - [baseline](baseline.md): the commit that later ones are measured against
 - [leaving-congestion-to-the-kernel](leaving-congestion-to-the-kernel.md): the present transport, one window of rate times round trip, against four others
+- [where-a-full-drain-loses-time](where-a-full-drain-loses-time.md): the start, the middle and the end of `drain-2000`, and what did not speed it up
 - [repeated-chunks](repeated-chunks.md): which copy of a stalled chunk counts
 - [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue, against paced rates
 - [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic

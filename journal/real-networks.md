@@ -142,7 +142,7 @@ Most of the lost attempts are dials that time out after 2 s, in the first second
 
 ## The table
 
-[The results](../docs/results.md#on-real-networks) have each row, in turn with d48674e. The two rows of `drain-2000` ran on 32 cores:
+`git show 95ba386a:docs/results.md` has each row, in turn with d48674e. The two rows of `drain-2000` ran on 32 cores:
 the one with delay as above, and the other beside a build. Every other row had an 8-core virtual machine to itself, and 39 such machines were
 busy at once. They were slower then than at any other time: `real-network` took 1.18 to 1.85 in the table, 1.12 to 1.15 earlier, and 1.12
 to 1.35 in nine later runs. Read those rows as a comparison with the baseline more than as what a quiet machine would give.

@@ -1,1 +1,1 @@
-"""Runs the benchmarks, keeps every run's figures, and draws docs/results.md from them."""
+"""Runs the benchmarks, keeps every run's figures, and draws a report from them."""

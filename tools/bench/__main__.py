@@ -46,7 +46,7 @@ def parse_arguments():
     add("--jobs", type=int, default=1, help=f"runs at a time; each {schedule.STATE_GIB_FOR_ONE_JOB} GiB of VMs is one")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="for every case; implies --no-save")
     add("--no-save", action="store_true", help="only print the figures, and do not rest between runs")
-    add("--out", type=Path, default=REPOSITORY / "docs", help="where results.md goes (default: docs)")
+    add("--out", type=Path, default=REPOSITORY / "build/bench", help="where results.md goes (default: build/bench)")
     arguments = parser.parse_args()
     arguments.no_save |= bool(arguments.set)
     arguments.parts = arguments.parts or [*cases.PARTS, "random"]
