@@ -44,7 +44,7 @@ once in 15 failures at 650 a day. A share of 50% is 20,000 hosts. The count leav
   written at once, and the planner holds back the less urgent VMs. That is less code, too.
 - **During a rollout, dead hosts were never called unreachable.** Each host that came back from maintenance counted as part of a crowd that was
   still arriving. With 1,000 of 10,000 hollow hosts destroyed, none had been missed when the run was ended 70 s later. Such hosts no longer count.
-  Any other steady trickle of hosts that attach again has the same effect, and that is not mended.
+  Any other steady trickle of hosts that attach again had the same effect. It now delays the verdict by a bounded time, which is still three minutes at 40,000 hosts and six controllers.
 - **A reading of "on" could be 10 s old when the cut was sent.** In seed 280 of the fencing trial a host was still kept out 200 s after the
   last fault, by a cut that must have been sent long after it. The likely sequence is that a late cut turned it off, and that it was then sent another. A cut now needs
   a reading under 3 s old, and seeds 1 to 750 pass.
@@ -58,6 +58,7 @@ All on a 32-core machine that was busy with other work, at a load average of 40 
 | --- | --- | --- |
 | `dead-hosts.toml`, seed 4901, before the extra reading above | Restarts 15.9 s after the fault at the median, and 18.7 s at worst; 1 host cut | 20 s; 1 |
 | `storms/power-lost.toml` with 1,000 of 5,000 hosts lost, and a rollout of 1,000 others | 5,000 VMs restarted after 18.1 s at the median, and 18.8 s at worst; none cut; the rollout took 1.14 times its floor | 45 s, of 40,000 hosts |
+| The same with 40,000 hosts | No result. At a load average of 500 the fleet had not started within five minutes | |
 | `storms/half-cut-off.toml` with 2,000 hollow hosts; with 12 real ones | In five minutes no cut, fence or restart. Every silent host was held as `partition` | The same |
 
 The frozen host is the slowest. Its silence counts from when its stream timed out, about 2 s after the fault, since a controller does not store when it last heard a host.

@@ -100,14 +100,17 @@ void Reachability::review() {
   alarm_.ring_within(kReviewEvery);
   // Hosts are not welcomed while the store is out of reach, or while this controller is behind.
   const bool steady = std::min(context_.healthy_for(), barrier_.prompt_for()) >= time_to_find_us();
-  const bool may_accuse = context_.healthy() && barrier_.prompt_for() > 0s && context_.now() >= crowd_until_;
+  const bool may_accuse = context_.healthy() && barrier_.prompt_for() > 0s;
+  // A crowd excuses a host only for as long as all of ours could take to arrive, or a trickle would do so for ever.
+  const auto ours = static_cast<int64_t>(sessions_.size() + doubts_.size());
+  const Duration excused = context_.now() < crowd_until_ ? 2 * time_to_find_us() + kWaitForEachMissing * ours : 0s;
   const Duration elapsed = std::min(context_.now() - std::exchange(reviewed_at_, context_.now()), kReviewEvery);
   for (auto& [name, due] : doubts_) {
     if (const auto missing = missing_.find(name); missing != missing_.end())
       missing->second.last_missed_at = context_.now();
     if (due > context_.now() || writes_in_flight_ == kMostWritesInFlight) continue;
     const bool attached = sessions_.attached(name);
-    if (!attached && !may_accuse) continue;
+    if (!attached && (!may_accuse || context_.now() < due + excused)) continue;
     // A store that keeps coming and going would otherwise hide a dead host for good.
     if (!attached && !steady && (missing_[name].overdue += elapsed) < 2 * time_to_find_us()) continue;
     due = context_.now() + 1s;  // Success removes the doubt, by way of on_host.

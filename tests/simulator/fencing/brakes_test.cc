@@ -57,6 +57,17 @@ TEST(Fencing, HostsThatKeepReturningFromMaintenanceDoNotHideDeadOnes) {
   EXPECT_TRUE(site.record(0).fenced());
 }
 
+TEST(Fencing, ATrickleOfHostsThatAttachAgainHidesDeadOnesOnlyForAWhile) {
+  Scenario scenario = fleet_of(30, 3);
+  scenario.fleet.controllers = 1;
+  scenario.vms.clear();
+  Site site(scenario);
+  for (size_t host = 0; host < 30; host += 3) site.grid.turn_off(site.world.hosts[host]);
+  for (size_t turn = 0; turn < 400; ++turn, site.world.run_for(100ms))
+    site.world.after(500ms, site.strike("kill", 1 + 3 * (turn % 10)));
+  EXPECT_TRUE(site.record(0).fenced());
+}
+
 TEST(Fencing, TheNextDeviceIsTriedAndTheHostIsKeptOutWhileTheFirstMayStillAct) {
   Site site(fleet_of(4));
   site.grid[site.world.hosts[0]].bmc = Mood::kDeaf;
