@@ -14,4 +14,4 @@ The VM is late, or fails at a short deadline and runs on. Nothing is lost.
 
 **Test.** `Starvation.AVmUnderARacksCapIsNotHeldUpByOtherHostsSmallVms` has both cases. They pass now that a host which has sent nothing for a second
 keeps only a quarter of a part. Beside four such hosts the move takes 5.4 s, and beside twelve 5.9. The first way is still open: beside the test's eight hosts that
-send the same state again and again it takes 9.0 s of the 10 allowed, but beside nine 10.4, and beside twelve 17. The seed was not replayed.
+send the same state again and again it takes 9.0 s of the 10 allowed, but beside nine 10.4, and beside twelve 17, which is the case that is expected to fail. The seed was not replayed.

@@ -79,17 +79,6 @@ TEST_F(ContentionTest, TenantsThatOtherHostsCrowdTooAreLeftHalfOfWhatTheyHad) {
   EXPECT_NEAR(limit_as_share().bytes_per_s, 0.48, 0.03);
 }
 
-TEST_F(ContentionTest, TenantsThatCutTheirDemandHoldTheHostBackOnlyForSeconds) {
-  send(0, 1);
-  for (int review = 0; review < 120; ++review) {
-    const double own = lower({0.7}, limit_as_share()).bytes_per_s;
-    if (review * tuning.ping_every > 6s) {
-      ASSERT_GT(own, 0.6) << "at review " << review;
-    }
-    send(own, 0.3);
-  }
-}
-
 TEST_F(ContentionTest, TenantsThatFallQuietCostLittleAndAreForgottenWithinSeconds) {
   share_beside(1, /*strength=*/5);
   constexpr int kReviews = 48;

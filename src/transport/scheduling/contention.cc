@@ -60,18 +60,14 @@ void Contention::review(Time now, Bytes sent_by_interface, Bytes in_flight, bool
 
 // Behind a shared uplink, the room that one host leaves goes to other hosts' migrations, and its tenants seem not to
 // want it. So a host also slows down while they have under half of what they had, until it takes only the other half.
-// If some seconds of that do not bring them back, they want less than they did.
 void Contention::leave_half(double own, double others) {
   constexpr double kKeptWhileCrowded = 0.995;
   constexpr double kStep = 1.1;
   constexpr double kNearlyHalf = 0.48;
-  constexpr int kReviewsToRecover = 16;
   const bool gone = others < kLeastOthers * std::max(uncrowded_, own);
-  const bool under_half = !gone && others < kNearlyHalf * uncrowded_;
-  reviews_under_half_ = under_half ? reviews_under_half_ + 1 : 0;
-  const bool crowded = under_half && reviews_under_half_ <= kReviewsToRecover;
-  const bool remembered = crowded || (!gone && !under_half && for_half_.known());
-  uncrowded_ = std::max(others, uncrowded_ * (remembered ? kKeptWhileCrowded : kKeptAtEachReview));
+  const bool crowded = !gone && others < kNearlyHalf * uncrowded_;
+  uncrowded_ =
+      std::max(others, uncrowded_ * (!gone && (crowded || for_half_.known()) ? kKeptWhileCrowded : kKeptAtEachReview));
   if (crowded && own > others) {
     for_half_ = {std::max(own / kTooMuch, uncrowded_ / 2) / kWithHeaders};
   } else if (gone || for_half_.bytes_per_s > 2 * own) {
