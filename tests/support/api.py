@@ -14,7 +14,16 @@ CALLS = [method.name for method in _SERVICE.methods]
 READS = [name for name in CALLS if name.startswith(("Get", "List", "Watch"))]
 CHANGES = [name for name in CALLS if name not in READS]
 # What these quote is for the test to choose.
-_NOT_DATED = ("CreateCluster", "DeleteVm", "FenceHost", "RemoveHost", "RecoverVms", "AdoptVm", "EndUnrecordedVm")
+_NOT_DATED = (
+    "CreateCluster",
+    "DeleteVm",
+    "FenceHost",
+    "FenceHosts",
+    "RemoveHost",
+    "RecoverVms",
+    "AdoptVm",
+    "EndUnrecordedVm",
+)
 # For hosts and for other controllers, on the same port.
 ATTACH, TELL = "/baton.cluster.Cluster/Attach", "/baton.cluster.Colleague/Tell"
 
