@@ -6,6 +6,7 @@ baton_library(baton_simulator
   SOURCES alone.cc campaign.cc rollout_trial.cc scenario.cc store_mistake_trial.cc trial.cc
           actors/absences.cc actors/faults.cc actors/liar.cc actors/lost_quorum.cc actors/operator.cc actors/runbook.cc
           actors/rollout_workers.cc actors/store_mistakes.cc actors/storm.cc actors/tenants.cc
+          actors/hedged_reader.cc
           checkers/policy_checker.cc checkers/rollout_checker.cc
           checkers/cap_usage.cc checkers/claim_checker.cc checkers/clock_checker.cc checkers/copy_checker.cc
           checkers/drain_checker.cc checkers/gate_checker.cc checkers/generation_checker.cc checkers/journal_checker.cc
@@ -24,13 +25,17 @@ baton_test(simulator_test SLOW
           scenarios/lossy_pause_test.cc scenarios/migration_checker_test.cc scenarios/pause_budget_test.cc
           scenarios/phases_test.cc scenarios/restore_test.cc
           scenarios/resume_test.cc scenarios/returning_hosts_test.cc scenarios/rollback_test.cc
-          scenarios/rollout_test.cc
+          scenarios/rollout_pace_test.cc scenarios/rollout_test.cc
           scenarios/shared_network_test.cc scenarios/simulator_test.cc scenarios/slow_devices_test.cc scenarios/stage.cc
           scenarios/standby_test.cc
           scenarios/starvation_test.cc scenarios/starved_control_plane_test.cc scenarios/uneven_destinations_test.cc
   USES baton_simulator)
 string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)
 target_compile_definitions(simulator_test PRIVATE BATON_SANITIZED=${sanitized})
+baton_test(fencing_test
+  SOURCES fencing/brakes_test.cc fencing/faults_test.cc fencing/power_grid.cc fencing/restarts_test.cc scenarios/stage.cc
+  USES baton_simulator)
+target_compile_definitions(fencing_test PRIVATE BATON_SANITIZED=${sanitized})
 # Addresses and hash seeds differ between processes, and must make no difference.
 add_test(NAME Simulator.TwoProcessesAgree
          COMMAND sh -c [[one=$("$@") && two=$("$@") && test "$one" = "$two"]] - $<TARGET_FILE:baton-simulate>

@@ -35,6 +35,11 @@ def _arguments():
         choices=plain_tcp.ALGORITHMS,
         help="instead of running Baton, only copy the drain's bytes, with this congestion control",
     )
+    parser.add_argument(
+        "--virsh",
+        metavar="AT_ONCE,CHANNELS,DOWNTIME_MS",
+        help="instead of running Baton, drain the real guests with virsh migrate --live, so many from each source",
+    )
     split = parser.add_argument_group("on several machines (docs/runner.md)")
     step = split.add_mutually_exclusive_group()
     step.add_argument("--make-certs", action="store_true", help="only write every node's certificate into --out")
@@ -76,18 +81,25 @@ def main():
     os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
     if plan.real_guests and (arguments.share is not None or arguments.merge):
         raise CannotRun("real guests run on one machine only, which has their network")
+    if plan.workload.fence_after_s and (arguments.share is not None or arguments.merge):
+        raise CannotRun("fence_after_s works on one machine only, which has the power switches")
     if arguments.make_certs:
         return share.make_certificates(plan, _programs(), arguments.out)
     if arguments.share is not None:
         return share.launch(plan, _programs(), arguments)
     _clear(arguments.out)
     programs = _programs()
+    if plan.workload.fence_after_s and plan.real_hosts and "BATON_BIN" not in os.environ:
+        subprocess.run([REPOSITORY / "scripts/install", "fencing"])  # If it fails, the run says what is missing.
     if arguments.plain_tcp:
         return plain_tcp.launch(plan, arguments.plain_tcp, programs, arguments.out.resolve())
     # Only now: importing these needs protoc, which the build installs.
     from .launch import launch
     from .split.merge import merge
+    from .virsh import drain as virsh
 
+    if arguments.virsh:
+        return virsh.launch(plan, virsh.tuning(arguments.virsh), programs, arguments.out.resolve())
     return merge(plan, programs, arguments) if arguments.merge else launch(plan, programs, arguments.out.resolve())
 
 

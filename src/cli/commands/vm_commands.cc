@@ -102,8 +102,8 @@ v1::Vm await_start(Context& context, const v1::CreateVmRequest& request) {
     if (vm.state() == v1::Vm::UNKNOWN) return Time::clock::now() >= last_starting + kTimeToReattach;
     if (vm.state() != v1::Vm::FAILED) return vm.state() != v1::Vm::STARTING;
     if (Time::clock::now() < last_starting + kTimeToReassign) return false;
-    throw Error(Exit::kFailed,
-                fmt::format("VM {} was created, but {}. Repair that host, or delete the VM", name, vm.waiting_for()));
+    throw Error(Exit::kFailed, fmt::format("VM {} was created, but {}. It starts once that is put right; or delete it",
+                                           name, vm.waiting_for()));
   });
   return vm;
 }
@@ -324,6 +324,7 @@ void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend) {
   vm.require_subcommand(1);
   add_create(vm, context, backend);
   add_vm_set_command(vm, context);
+  add_vm_restart_command(vm, context);
   for (const auto add :
        {add_list, add_show, add_delete, add_real_guest_commands, add_unrecorded_commands, add_guest_commands})
     add(vm, context);

@@ -13,6 +13,7 @@ from ..history import History
 from ..messages import pb
 from ..observers.tracker import Tracker
 from . import replacements
+from .fences import await_fences
 
 _FENCES_AT_ONCE = 16
 
@@ -91,11 +92,20 @@ class Pause(Effect):
 
 class HangDevice(Effect):
     def _strike(self):
-        self._shot.nodes[0].hang(self._shot.device_pid)
+        self._shot.nodes[0].hang(self._shot.pid)
 
     async def undo(self):
-        self._shot.nodes[0].wake(self._shot.device_pid)
+        self._shot.nodes[0].wake(self._shot.pid)
         await super().undo()
+
+
+class KillGuestProcess(Effect):
+    def _strike(self):
+        [node] = self._shot.nodes
+        self.lasts_s = 0
+        with node.killing(self._shot.pid):
+            self.took_effect = time.monotonic()
+            self._around.tracker.copy_lost(self._shot.vm, node.name)
 
 
 class Crash(Effect):
@@ -156,10 +166,24 @@ class OldDisk(EmptyDisk):
 
 
 class Destroy(EmptyDisk):
+    def _strike(self) -> None:
+        super()._strike()
+        self._unfenced = [node.name for node in self._shot.nodes if node.role == "host"]
+        if self._unfenced and self._around.fleet.plan.workload.fence_after_s:
+            self.lasts_s = 0
+
+    async def settle(self) -> None:
+        await super().settle()
+        if self._around.fleet.plan.workload.fence_after_s:
+            for name in self._unfenced:
+                self._around.fleet.panel.set_off(name)
+            await await_fences(self._around.api, self._around.history, set(self._unfenced))
+            self._unfenced = []
+
     async def undo(self):
         """Its nodes stay held, and so start again only if they are replaced."""
         calling = asyncio.Semaphore(_FENCES_AT_ONCE)
-        await asyncio.gather(*(self._fence(node.name, calling) for node in self._shot.nodes if node.role == "host"))
+        await asyncio.gather(*(self._fence(name, calling) for name in self._unfenced))
         for node in self._shot.nodes:
             if node.role != "host":
                 node.written_off = True
@@ -230,6 +254,7 @@ class ClockStep(Effect):
 
 EFFECTS = {
     "kill": Kill,
+    **dict.fromkeys(schema.GUEST_KILLS, KillGuestProcess),
     "crash": Crash,
     "power_loss": PowerLoss,
     "pause": Pause,
