@@ -39,16 +39,48 @@ limit. The longest pause did not improve: 36 to 49 ms before, 43 to 52 after, an
 On that machine the roofline itself misses the target of 2.2 CPU seconds.
 
 Those runs were given OpenSSL 3.6, and Debian's made no difference there, to Baton (4.30, 4.37, 3.96) or to the roofline (3.06, 2.97, 3.04).
-Either that processor lacks AVX-512 or the library was not loaded; neither was checked. On the Xeon, TLS is 0.96 of a
+That processor lacks AVX-512, and `openssl speed` gives 4.0 GB/s with 3.6 against 3.9. On the Xeon, TLS is 0.96 of a
 drain's profile with 3.0 and 0.37 with 3.6.5.
+
+## On the present transport
+
+95ba386a, in turn with the changes below and the transport's shorter queue. The same idle EPYC, warm memory, OpenSSL 3.6, seeds 9201 to 9203.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| `fast-host`, over the floor | 2.20, 2.11, 2.23 | 2.01, 1.96, 1.96 | 1.35; the roofline takes 1.36 |
+| Its CPU | 4.34, 4.15, 4.32 | 4.10, 3.97, 4.00 | 2.2; the roofline takes 2.9 to 3.1 |
+| Its longest pause, ms | 74, 31, 25 | 22, 17, 21 | 15 |
+| `big-devices`, Gbit/s | 52, 50, 54 | 53, 57, 57 | 70 |
+| `big-memory`, Gbit/s | 55, 74, 38 | 75, 71, 71 | The roofline has 80 |
+| Its CPU | 3.82, 3.03, 5.24 | 2.86, 2.98, 2.87 | The roofline takes 2.4 |
+| `idle-pause`, median, ms | 5.9, 5.4, 5.9 | 5.7, 6.2, 6.3 | 3.5 |
+
+| 2 GiB on loopback, with TLS, in turn | Seconds | And to start the destination | CPU | Pause, ms |
+| --- | --- | --- | --- | --- |
+| Baton, `one-vm` | 0.28, 0.29, 0.28 | Included | 2.9, 2.9, 3.0 | 2.0, 1.7, 1.8 |
+| QEMU 10.0.2, 16 channels; no other number was tried | 0.57, 0.52, 0.52 | 0.46, 1.17, 0.30 | 5.9, 5.9, 5.4 | 12, 15, 14 |
+
+Each change was then switched off by itself. These are single runs of `fast-host` with seed 9201, so only large differences mean anything.
+
+| | Over the floor | CPU | Pause: median, longest | |
+| --- | --- | --- | --- | --- |
+| All changes | 2.01 | 4.10 | 13.6, 22 | |
+| With state on channel 1, and a pause's chunks at full size | 2.11 | 4.05 | 20.1, 27 | The agents' own threads were 75% busy, and now 32%. The check and the grant took 5.7 ms, against 1.2 |
+| Without streaming stores into windows and memory | 2.10 | 4.32 | 15.1, 25 | Landing, in a loop: 0.079 against 0.050 on the EPYC, and 0.20 against 0.09 on the Xeon |
+| With pacing | 2.03 | 4.08 | 14.6, 19 | **Dropping it gains nothing that shows.** Nor in `fast-rack`: 1.11 paced, 1.12 not. Losses may have turned it on in both; that was not checked |
+| Not yet built in: the host sends only for a VM that is paused | 1.96, 2.00 | 3.96, 4.09 | **8.6, 12; 9.7, 14** | Seeds 9201 and 9202. See below |
+
+A regrowth could not be read while unsent bulk state filled its device's window, so it waited for its VM's turn, and the last VMs' loads
+came after the link had gone idle. That showed in the history of `fast-host` at a 64th of its size. Such bulk state now goes as initial state does.
+It was not timed by itself.
 
 ## Falling behind
 
-With 16 channels, `big-memory` took 0.94 s once, and twice **2.7 s at 8.8 CPU seconds a GiB**. It was not profiled there, and did not recur on the
-Xeon. The likely cause is that the bytes overtook the allocating threads, which then collapsed pages that were in use. That copies each page
-and interrupts every processor that has it mapped, so they never caught up. A unit in which state has already landed is now left with its small pages.
-With one allocating thread, so that it does fall behind, the busy Xeon then spent 1.12 and 0.76 on allocation, against 1.36 and 1.01.
-That is a far smaller cost than the one to be explained, so **the cure is not proven**.
+With 16 channels, `big-memory` took either about 1.0 s or about 1.7 s at 5 CPU seconds a GiB, three runs each; with 8 channels, always 1.25.
+The bytes overtake the allocating threads and land in small pages, which takes the processors that those threads need to catch up.
+Leaving such units uncollapsed did not cure it. Now a channel's thread allocates the unit itself, or waits for whoever is doing so, outside the
+lock that the agent's thread may need. That took 0.91, 0.96 and 0.97 s, against 1.83, 0.92 and 1.75 with only this switched off. So 16 channels stay.
 
 ## Small VMs
 
@@ -67,8 +99,13 @@ VMs of 7 MiB could save about 1%, and each collapse waits for every processor, s
 
 ## Left to do
 
-- Measure all this on the present transport. Channels beyond 8 were timed only as flags, on the one before it.
-- The last bytes of a pause. Giving the channels' threads real-time priority was left out: on a host with few cores they would then
-  carry other VMs' state at the priority of the paused VM's own processes.
-- Guests that work in phases move, but by throttling: in one run of `phases.toml` all 12 did, and lost 490 ms at the median and 614 at most.
+- **Hold other VMs' state during a short pause on a fast path.** It met the 15 ms in both runs, and cost no time. The experiment made
+  `link_is_kept` in `Scheduler::choose` true for every paused attempt. On thin links that would idle the link, so it needs limiting to paths
+  that use only workers, and to a pause's first 20 ms or so.
+- **`fast-host` keeps only 17 to 22 of 32 cores busy,** from start to end, and no thread is over 62% busy. So it now waits for something, and
+  saving CPU will gain little. Untried suspects: the path's window, the devices' windows of 8 MiB, and the two links' channels falling unevenly on the workers.
+- **An idle pause** spends 1.4 ms reading and sending 8 MiB, and 3 to 4 ms landing it. Smaller chunks on more threads did not shorten it.
+- The channels' threads have no real-time priority in a pause. On a host with few cores they would then carry other VMs' state at the
+  priority of the paused VM's own processes.
+- Cold memory, and dec5fe2, were not measured beside the figures above. `docs/results.md` does not have them.
 - Private memory for a device's state would save about 0.15.

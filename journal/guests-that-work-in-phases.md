@@ -45,3 +45,10 @@ and restarts it at its own moment. The decisions and their thresholds are as the
 
 On 4,400 cases from seed 700001, before and after both changes: the same 6 of 2,762 convergent cases were aborted, no livelock of 597
 was missed, and 2 guests lost over a second needlessly. **That 0.22% misses the study's target of 0.1%, before and after.**
+
+The two new suites were run only afterwards, so they compare with nothing.
+
+| Suite | Convergent, but aborted | Livelocks missed | Lost over 1 s needlessly |
+| --- | --- | --- | --- |
+| `phases`, 1,000 cases from seed 710001 | 0 of 962 | None drawn | 11 of 929; 71 were slowed at all before their last pause |
+| `long-deadlines`, 1,100 from 720001 | 0 of 702 | 1 of 146, reported at 0.504 of its deadline | 1 of 553 |
