@@ -56,7 +56,7 @@ most wakes remain when there are far fewer chunks. The next things to try are ch
 ## Three ways in which a VM was held up
 
 - **Tenants who cut their demand** by over half hold a host back for a minute. This is still open. We let the memory of their old rate fade if holding back had not brought them up to half in 4 s
-  (319d4b82 has that). But on `capped.toml` with one tenant flow they then kept 0.58, 0.48 and 0.42, and 0.45 is required. It is reverted.
+  (319d4b82 has that). But on `capped.toml` with one tenant flow they then kept 0.58, 0.48 and 0.42, and 0.45 is required. It is reverted, and the last two seeds now keep 0.58 and 0.54.
 - **A pause that needs over four fifths of an uplink** waited for its whole rack, since the other hosts keep 15%. They need that when reservations follow one another for ever. So only every third
   reservation leaves them 2%, and only for a second.
 - **A silent host's part of a rack's cap**: see [the bug](bugs/racks-cap-holds-up-an-easy-vm.md).

@@ -57,7 +57,6 @@ class Contention {
   // What the other traffic had before migrations crowded it; and a limit, while it has under half of that.
   double uncrowded_ = 0;
   Rate for_half_;
-  int reviews_under_half_ = 0;
   Channel connections_ = 1;
   bool behind_ = false;
   bool bold_ = false;
