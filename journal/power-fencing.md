@@ -48,6 +48,8 @@ once in 15 failures at 650 a day. A share of 50% is 20,000 hosts. The count leav
 - **A reading of "on" could be 10 s old when the cut was sent.** In seed 280 of the fencing trial a host was still kept out 200 s after the
   last fault, by a cut that must have been sent long after it. The likely sequence is that a late cut turned it off, and that it was then sent another. A cut now needs
   a reading under 3 s old, and seeds 1 to 750 pass.
+- **The beat looked only at each VM's first process.** An independent test stopped the agent and `baton-qemu`, and the host was cut while QEMU ran its
+  guest. Any process of the VM's group now counts.
 - The simulator's own check called one true fence false: the run's registration had reached the store after the power went.
 
 ## Figures
@@ -68,5 +70,7 @@ Hollow hosts use a shell script as their agent. With `fence_ipmilan`, the readin
 
 - No real BMC, outlet or NFS mount has been tried. The beat relies on a mount that checks a file afresh when it is opened.
 - Hollow hosts have no shared storage, so they have no beat and are never cut. As witnesses they answer nothing, so a real host among many hollow ones is held as `no_second_opinion`.
+- An independent test had a sound host cut that ran no guest: its agent was stopped, and its stopped VM was then started. A beat for the kernel alone would
+  prevent that, but would leave the VM down until a person acted. We kept the cut, since it harms no guest, and the manual says so.
 - Only the planner runs agents, so a controller that lacks the credentials shows that only once it plans.
 - The reserve is one share of the whole fleet. Its first use at a controller counts every host once, on the core thread.

@@ -1,8 +1,9 @@
 """Real hosts behind fence_ipmilan and ipmi_sim."""
 
+import os
 import signal
 
-from support.cluster import eventually
+from support.cluster import SMALL, eventually
 from workload.machine.power_panel import PASSWORD
 
 
@@ -46,6 +47,19 @@ def test_a_host_whose_agent_alone_has_died_is_left_on_until_its_guests_stop_too(
     site.panel.set_off("host-0")
     cluster.await_state("host", "host-0", "FENCED")
     assert cluster.read("web", 1) == 11
+
+
+def test_a_host_is_left_on_while_any_process_of_a_vm_runs(site):
+    cluster = site.cluster
+    site.give("host-0", site.outlet("host-0"))
+    cluster.run("vm", "create", "web", "--on", "host-0", *SMALL, "--devices", 1)
+    # The device's process stands for a QEMU.
+    for pid, command in cluster.lasting_processes("host-0").items():
+        if command[0].endswith(("baton-host", "baton-vm")):
+            os.kill(pid, signal.SIGSTOP)
+    site.await_hold("host-0", "SEEN_ALIVE")
+    assert not site.cuts
+    cluster.crash("host-0")
 
 
 def test_after_a_cut_that_had_no_effect_the_host_is_neither_fenced_nor_let_in(site):

@@ -25,6 +25,18 @@ Life life_of(pid_t process) {
   return state == 'Z' || state == 'X' ? Life::kGone : state == 'T' ? Life::kStopped : Life::kRunning;
 }
 
+// A real guest runs in QEMU, which goes on while the VM's first process is stopped. They share a process group.
+Life life_of_vm(pid_t leader) {
+  if (const Life life = life_of(leader); life != Life::kStopped) return life;
+  std::error_code error;
+  for (fs::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
+    pid_t process = 0;
+    std::istringstream(entry->path().filename().string()) >> process;
+    if (process > 0 && ::getpgid(process) == leader && life_of(process) == Life::kRunning) return Life::kRunning;
+  }
+  return Life::kStopped;
+}
+
 // To test a VM's lock would be to take it for a moment, which could keep the agent from starting that VM.
 Life liveliest_vm(const fs::path& run_dir) {
   Life liveliest = Life::kGone;
@@ -32,7 +44,7 @@ Life liveliest_vm(const fs::path& run_dir) {
   for (fs::directory_iterator entry(run_dir, error), end; entry != end && liveliest != Life::kRunning;
        entry.increment(error)) {
     if (const auto pid = hypervisor::RunFolder(entry->path()).noted_pid())
-      liveliest = std::max(liveliest, life_of(*pid));
+      liveliest = std::max(liveliest, life_of_vm(*pid));
   }
   return liveliest;
 }
