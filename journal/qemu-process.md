@@ -118,7 +118,7 @@ until the guest runs, nor as a source resumes.
 | --- | --- |
 | `real-guests-faults.toml`, seeds 7501 to 7510. It now also kills QEMU and `baton-qemu`, on either host, in each of the five phases | All passed: 360 faults, 836 migrations, 174 restarts, and none of 21,176 synced writes lost. The longest pause with no fault was 111 ms. Seeds 7100 to 7106 had passed on earlier commits |
 | `real-guests-100.toml`, seed 7401 | 100 at once, all completed at their first attempt, and no connection broke. Pause p99 78 ms. The emulators were starved: 3.5 times the floor, and blackouts of 1.5 s, 3.9 s at worst |
-| 1,000 migrations with all memory compared, at 95ba386a | No difference, 194 undone pauses, no attempt lost |
+| 1,000 migrations with all memory compared | No difference, 200 undone pauses, no attempt lost. The same at 95ba386a, with 194 |
 | A page zeroed on the destination during the pause | A checksum mismatch ends the attempt, and the guest runs on. It is now a test |
 | A guest that dirties 100 MiB/s on a link of 400 Mbit/s, on an earlier commit | With the default allowance it lost 600 ms to throttling, and its migration ended as `stalled`. With `needs_throttle` it moved in 7 s, and lost 1.4 s |
 
