@@ -15,6 +15,9 @@ QEMU guest, which ran only its firmware. After the fault, the host was watched f
 | A host that was not drained reboots, and takes longer than the wait | Cut, and it stays off. That follows from the rules, but many servers take more than the default minute |
 | The agent and `baton-qemu` are both stopped, while QEMU runs on | Cut. The beat looks at `baton-qemu`, and not at QEMU. It takes two faults |
 
+The last is fixed: the beat now goes on while any process of a VM runs. With that `baton-beat`, this case held as `seen_alive`, two others still did, and a frozen host was still cut.
+The first two remain, by choice, so that the VM can start elsewhere. `docs/fencing.md` names them.
+
 ## What held
 
 | Case | Why Baton held back |
