@@ -67,6 +67,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md), [promise-checks](promise-checks.md)
 - [emulating-a-network](emulating-a-network.md): delay, loss and tenants without netem, checked with plain TCP
 - [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped
+- [the-manual](the-manual.md): which pages there are, and what went beside the code
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)
 
 **The fleet, and its operators**

@@ -202,7 +202,7 @@ controller repeatedly, or one member of two. And after a `destroy`, a fault that
 the majority is sound, and is kept. Now an operator replaces what was destroyed, but only once the rest cannot do without it.
 
 That also changes a run that used to fail: destroy one member of three, then kill another. The store waits for every member,
-as [store.md](../docs/store.md) says, and the drain ran out its `limit_s`. The service is unchanged: it needs that operator.
+as [architecture.md](../docs/architecture.md#the-store) says, and the drain ran out its `limit_s`. The service is unchanged: it needs that operator.
 
 ### Names and last slots
 

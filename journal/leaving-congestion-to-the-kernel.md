@@ -27,7 +27,7 @@ The prototype has three controls: a bound, a pace and a hold. We noticed that on
 queue serves senders in proportion to what they have in flight. If each host's window is its share of the rate, times the round
 trip and a short queue, then the shares are kept and the queue is short. So there is nothing to hold back for a pause. And unlike
 a pace, a window that grows while there is no queue wastes nothing when a share is wrong, which was why the prototype was slow
-under faults. [transport.md](../docs/transport.md#sharing-the-network) has the model.
+under faults. [src/transport/README.md](../src/transport/README.md) has the model.
 
 ## Why the prototype starved
 

@@ -4,7 +4,7 @@ Everything else here was measured on one machine, where hosts share a clock, a k
 had none of that. They used 52 virtual machines: four of 4 cores (the driver, and three with an etcd member and a
 controller each) and 48 of 2 cores and 8 GiB for the hosts. Their network was tunnelled, with an MTU of 60,000, and the
 tunnels used the machines' own cores; processors differed between machines. So the times say little, and the promises are
-the result. Each is one run, at commit `f893ebe`. [The runner's page](../docs/runner.md#several-machines) has the steps.
+the result. Each is one run, at commit `f893ebe`. [The runner's page](../workloads/README.md#several-machines) has the steps.
 
 | | `workloads/machines/two-sites.toml`, seed 41 | `drain-2000.toml` with no caps, seed 42 |
 | --- | --- | --- |

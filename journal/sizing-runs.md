@@ -1,8 +1,8 @@
 # Runs that sized the control plane, before standby streams
 
-[The manual](../docs/sizing.md) has the rules of thumb. These are the earlier runs behind them, against the targets of their time.
+[The manual](../docs/install.md#sizing) has the rules of thumb. These are the earlier runs behind them, against the targets of their time.
 
-Measured with [hollow hosts](../docs/hollow-hosts.md): `workloads/fleet.toml`, and the same file scaled down. Four controllers,
+Measured with [hollow hosts](../workloads/README.md#hollow-hosts): `workloads/fleet.toml`, and the same file scaled down. Four controllers,
 three store members, all the hosts and 50 API clients (500 calls a second) shared one otherwise idle virtual machine of
 32 cores. Each run pauses a controller, kills the store's leader and crashes a controller, and each kept every promise
 that is checked for hollow VMs, with no migration failed. The full size ran twice, at `acd636d`. The two smaller fleets

@@ -4,12 +4,12 @@ This is in two parts: the first design, and then [what was changed](#saying-only
 
 The time left used to be the longest that any host needed at its own last rate. Hosts that share an uplink are given
 shares, and speed up as their neighbours finish, so that rate misleads. Nothing measured the error either. The runner now
-reports it as `time_left_error` ([records.md](../docs/records.md)). The target is 20%.
+reports it as `time_left_error` ([workloads/README.md](../workloads/README.md#the-records)). The target is 20%.
 
 **What was built.** Each host reports a running count of delivered bytes. Every controller keeps a mean of 3 s and one of
 15 s for each host, and nothing else, so a forecast is one more pass over the drain's hosts, beside the count that was
 already cached. The time is the longest of the whole drain's, each rack's and each host's
-([drain_forecast.h](../src/control/status/drain_forecast.h)). The drain's own migrations so far show how many bytes are sent for
+(`src/control/status/drain_forecast.h`). The drain's own migrations so far show how many bytes are sent for
 each byte of a VM's size.
 
 Each figure is the worst error in one run of seed 1, on 32 cores that were busy with other work.

@@ -19,7 +19,7 @@ and falling silent does not help it. This happens before the member restarts its
 while it serves. A member that is refused stays out, and logs why.
 
 Two members of three then have no quorum while one rejoins, so revoking on the second would have stopped the store. That restart now
-keeps etcd's identity and log ([why that is safe](../../docs/store.md#revoking-a-members-certificate)).
+keeps etcd's identity and log ([why that is safe](../../src/store/member/README.md#revoking-a-members-certificate)).
 
 The script of this name shows it, and so does `RevokedMemberTest.TheOthersServeWithoutItUntilItHasANewCertificate`.
 
