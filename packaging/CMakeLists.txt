@@ -12,7 +12,16 @@ install(FILES completion.bash RENAME baton
         DESTINATION share/bash-completion/completions COMPONENT package EXCLUDE_FROM_ALL)
 install(FILES alerts.yml DESTINATION share/baton COMPONENT package EXCLUDE_FROM_ALL)
 install(DIRECTORY ../proto/baton/v1 DESTINATION share/baton/proto/baton COMPONENT package EXCLUDE_FROM_ALL)
-install(DIRECTORY ../docs/ DESTINATION share/doc/baton COMPONENT package EXCLUDE_FROM_ALL)
+
+# The manual and all that it links to, in the same relative places as in the source.
+install(DIRECTORY ../docs ../journal ../proto DESTINATION share/doc/baton COMPONENT package EXCLUDE_FROM_ALL
+        PATTERN CMakeLists.txt EXCLUDE)
+foreach(file README.md CHANGELOG.md examples/drain.py packaging/alerts.yml workloads/README.md
+             src/control/README.md src/store/member/README.md src/transport/README.md
+             tools/promise_check/README.md tools/promise_check/promises.md)
+  cmake_path(GET file PARENT_PATH folder)
+  install(FILES ../${file} DESTINATION share/doc/baton/${folder} COMPONENT package EXCLUDE_FROM_ALL)
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 if(BATON_SIMULATION)

@@ -2,26 +2,14 @@
 
 import re
 
+from support.links import dead_links
 from workload import REPOSITORY
 
-DOCUMENTS = [REPOSITORY / "README.md", *REPOSITORY.glob("docs/**/*.md"), *REPOSITORY.glob("journal/*.md")]
-
-
-def anchors(document):
-    headings = re.findall(r"^#+ (.+)", document.read_text(), re.M)
-    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
-
-
-def resolves(document, link):
-    path, _, anchor = link.partition("#")
-    target = document.parent / path if path else document
-    return target.exists() and (not anchor or anchor in anchors(target))
+DOCUMENTS = ("*.md", "docs/**/*.md", "journal/**/*.md", "src/**/*.md", "tools/**/*.md", "workloads/*.md")
 
 
 def test_every_relative_link_resolves():
-    links = [(each, link) for each in DOCUMENTS for link in re.findall(r"\]\((?![a-z]+:)([^)\s]+)\)", each.read_text())]
-    assert links
-    assert not [f"{each.relative_to(REPOSITORY)}: {link}" for each, link in links if not resolves(each, link)]
+    assert not dead_links(document for pattern in DOCUMENTS for document in REPOSITORY.glob(pattern))
 
 
 def test_every_source_file_that_the_architecture_names_exists():

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from support.cluster import REPOSITORY
+from support.links import dead_links
 
 SERVICES = ("host", "controller", "store")
 
@@ -35,6 +36,18 @@ def test_it_depends_on_its_libraries_and_marks_every_configuration_file(root):
     assert re.search(r"^Depends:.*libgrpc\+\+", (root / "DEBIAN/control").read_text(), re.M)
     shipped = {f"/{path.relative_to(root)}" for path in (root / "etc/baton").iterdir()}
     assert set((root / "DEBIAN/conffiles").read_text().split()) == shipped
+
+
+def test_it_carries_the_whole_manual_with_no_dead_link(root):
+    folder = root / "usr/share/doc/baton"
+    assert {page.name for page in folder.glob("docs/*")} == {page.name for page in REPOSITORY.glob("docs/*")}
+    assert not dead_links(folder.rglob("*.md"))
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_each_unit_names_a_page_that_is_installed(root, service):
+    unit = (root / f"lib/systemd/system/baton-{service}.service").read_text()
+    assert (root / re.search(r"^Documentation=file:/(.+)", unit, re.M)[1]).is_file()
 
 
 def test_systemd_finds_nothing_wrong_with_the_units(root, tmp_path):

@@ -19,9 +19,10 @@ def run(*command, cwd):
 def programs(tmp_path_factory):
     tree, package = tmp_path_factory.mktemp("tree"), tmp_path_factory.mktemp("package")
     # The same relative paths, so that the compiler's cache has all but each main.cc.
-    for name in ("cmake", "docs", "packaging", "proto", "src", "web"):
-        shutil.copytree(REPOSITORY / name, tree / name)
-    shutil.copy(REPOSITORY / "CMakeLists.txt", tree)
+    for name in ("cmake", "docs", "examples", "journal", "packaging", "proto", "src", "tools", "web", "workloads"):
+        shutil.copytree(REPOSITORY / name, tree / name, ignore=shutil.ignore_patterns("__pycache__"))
+    for name in ("CHANGELOG.md", "CMakeLists.txt", "README.md"):
+        shutil.copy(REPOSITORY / name, tree)
     run("cmake", "-B", "build", "-G", "Ninja", "-DCMAKE_BUILD_TYPE=Release", "-DBATON_SIMULATION=OFF", cwd=tree)
     run("cmake", "--build", "build", "-j", str(min(6, os.cpu_count())), cwd=tree)
     run("cpack", "--config", "build/CPackConfig.cmake", "-B", "build", cwd=tree)
