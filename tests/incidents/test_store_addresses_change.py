@@ -1,4 +1,4 @@
-"""All members are stopped, and started with another list, as docs/store.md describes."""
+"""All members are stopped, and started with another list, as docs/install.md describes."""
 
 from support.store import (
     MEMBERS,

@@ -1,4 +1,4 @@
-"""A store with the journals of 200,000 VMs, the fleet in docs/sizing.md, is backed up while a guest writes. The store is then lost
+"""A store with the journals of 200,000 VMs, the fleet in docs/results.md, is backed up while a guest writes. The store is then lost
 and restored, and must hold every journal again. As in large-store-cannot-be-backed-up, each journal has 32 entries, which are put
 straight into the store. Needs python3-grpcio, 6 GiB of memory and some minutes, so it is run by hand."""
 

@@ -11,8 +11,8 @@ _INTRODUCTION = """# Results
 
 `scripts/bench` writes this page from [every run's figures](results/runs.jsonl). Contenders run in turn on one machine,
 with TLS on and the same new seeds. A cell holds each run's figure. A run counts if it broke no promise
-([workloads.md](workloads.md)), and a target is met only if every run counts and the worst meets it.
-[The journal](../journal/baseline.md) says what the figures mean."""
+([the rules](../../workloads/README.md)), and a target is met only if every run counts and the worst meets it.
+[The journal](../../journal/baseline.md) says what the figures mean."""
 
 _WITH_START_UP = ("drain_s", "destination_start_s", "pause_ms.max", "cpu_s_per_gib", "destination_start_cpu_s_per_gib")
 _DRAIN = ("drain_s", "drain_over_floor", "pause_ms.p50", "pause_ms.p99", "pause_ms.max", "cpu_s_per_gib")
@@ -61,8 +61,8 @@ def write(results, folder):
 def _networks(results, folder):
     yield (
         "The worst run, and in brackets the target. `scripts/bench network --list` says what each case runs.\n"
-        "Cubic and BBR are [plain TCP](runner.md#plain-tcp), which only copies the same bytes.\n"
-        "[The journal](../journal/real-networks.md#the-table) says on which machines, and how busy they were."
+        "Cubic and BBR are [plain TCP](../../workloads/README.md#plain-tcp), which only copies the same bytes.\n"
+        "[The journal](../../journal/real-networks.md#the-table) says on which machines, and how busy they were."
     )
     yield from _worst_runs(cases.NETWORK, results, folder)
 

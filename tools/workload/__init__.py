@@ -1,4 +1,4 @@
-"""Runs a workload file against real processes and checks every promise. docs/runner.md is the guide.
+"""Runs a workload file against real processes and checks every promise. workloads/README.md is the guide.
 
 A run goes through these in order:
 

@@ -16,7 +16,7 @@ from .split import share
 def _arguments():
     parser = argparse.ArgumentParser(
         prog="scripts/workload",
-        description="Runs a workload (docs/workloads.md) on real processes and checks every promise.",
+        description="Runs a workload (workloads/README.md) on real processes and checks every promise.",
         epilog="Exit status: 0 all held; 1 a promise or expectation did not; 2 the file is invalid or cannot run here.",
     )
     parser.add_argument("file", type=Path)
@@ -40,7 +40,7 @@ def _arguments():
         metavar="AT_ONCE,CHANNELS,DOWNTIME_MS",
         help="instead of running Baton, drain the real guests with virsh migrate --live, so many from each source",
     )
-    split = parser.add_argument_group("on several machines (docs/runner.md)")
+    split = parser.add_argument_group("on several machines (workloads/README.md)")
     step = split.add_mutually_exclusive_group()
     step.add_argument("--make-certs", action="store_true", help="only write every node's certificate into --out")
     step.add_argument("--share", type=int, metavar="N", help="run the share of machine N of --machines")

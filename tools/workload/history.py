@@ -1,4 +1,4 @@
-"""The files that the processes of a run append their events to (docs/records.md): writing, following, and sorting."""
+"""The files that a run's processes append their events to (workloads/README.md): writing, following, and sorting."""
 
 import heapq
 import json

@@ -51,5 +51,5 @@ def class_of(descriptor: Any) -> Any:
 
 
 def reason_name(failure):
-    """As docs/workloads.md spells it; None if there is no failure."""
+    """As workloads/README.md spells it; None if there is no failure."""
     return progress_pb.Reason.Name(failure.reason).removeprefix("REASON_").lower() if failure.reason else None

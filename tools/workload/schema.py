@@ -1,4 +1,4 @@
-"""The keys of a workload file (docs/workloads.md), with their types, ranges and defaults."""
+"""The keys of a workload file (workloads/README.md), with their types, ranges and defaults."""
 
 import dataclasses
 import math

@@ -1,7 +1,7 @@
 """A VM needs a short throttle, and with the default settings it moves. Here the controller is down for 8 s, early
 in the migration. The source cannot arm the attempt and so cannot pause, but it throttles the guest all the same, until the
 guest's allowance is spent. Once the controller is back the migration fails as `stalled`, and a drain does not try it again.
-docs/workloads.md: faults of controllers "excuse nothing but delay". With --control the controller stays up."""
+workloads/README.md: faults of controllers "excuse nothing but delay". With --control the controller stays up."""
 
 import sys
 import time

@@ -1,4 +1,4 @@
-"""One data connection to a legacy host stops passing packets. Such a transfer cannot be resumed, so docs/faults.md has it retried.
+"""One data connection to a legacy host stops passing packets. Such a transfer cannot be resumed, so docs/promises.md has it retried.
 It is not: it stands still. Worse, the link stays in use, so a migration of another VM that begins ten seconds later is put on the
 same dead connection, and fails at its deadline too, though any new connection would work. With `--control`, the connection is
 reset instead, and both VMs move. Needs root, for a network namespace of its own, and iptables and ss."""

@@ -1,4 +1,4 @@
-"""docs/promises.md: a VM may land on a host after it was cordoned only if its attempt "has no time to start again"; docs/control.md: the
+"""docs/promises.md: a VM may land on a host after it was cordoned only if its attempt "has no time to start again"; src/control/README.md: the
 planner withdraws it "if under a tenth of the deadline has gone or over a minute is left". A host is cordoned for failing memory while two
 VMs are on their way to it, each with ten minutes of its deadline left. Both land there several seconds later, and stay: one because its
 migration named the destination, the other because it is waiting for a device to load. With --control, there is one VM, which is still

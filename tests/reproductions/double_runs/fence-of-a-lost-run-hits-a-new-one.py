@@ -3,7 +3,7 @@
 The store is restored from a backup. Later the site loses power, and an operator notes the run of host-0, which is off, in order
 to fence it as the runbook says: "with the run that `baton host show` gave, so that nothing happens if the host has come back
 since". But the store is lost again, and the same backup is restored. host-0 is the first to come back, with an empty disk, and
-is given the number that the operator noted. The fence is then accepted, although that run is alive. docs/control.md: after a
+is given the number that the operator noted. The fence is then accepted, although that run is alive. src/control/README.md: after a
 restore "a fence of a run that the store has lost cannot hit a new one". With --control, host-0 keeps its disk.
 """
 

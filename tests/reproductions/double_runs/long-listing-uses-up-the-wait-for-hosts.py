@@ -1,4 +1,4 @@
-"""docs/limits.md: a host that joined after the backup has 7 s to call. docs/sizing.md: in a large fleet "the controllers take about 10 s to read
+"""docs/limits.md: a host that joined after the backup has 7 s to call. journal/sizing-runs.md: in a large fleet "the controllers take about 10 s to read
 the store". They hang up on every host meanwhile, but count that time. Here 100,000 receipts stand for such a store, with a narrow link to the two members
 that do not lead, from which a controller reads all pages but the first. Nothing fails. A new host, which is 100 ms away, calls throughout. Its VM's name
 is given out as soon as the others have reported, and two VMs run under it. With --control, the links are fast. Needs python3-grpcio."""

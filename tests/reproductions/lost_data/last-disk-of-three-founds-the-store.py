@@ -1,6 +1,6 @@
 """A member with an empty disk counts as a disk of the cluster from the moment that it begins to join, before it has copied anything.
 store-2 is off while the others confirm a write. Then store-1 gets a new disk, and the power fails as it begins to join.
-At the next boot store-0's volume is not mounted. docs/store.md says that the last disk of three founds nothing unless an
+At the next boot store-0's volume is not mounted. src/store/member/README.md says that the last disk of three founds nothing unless an
 operator accepts the loss, but the store starts from store-2's by itself, without the write; and when store-0's volume is
 mounted again, its copy, the only one with the write, is deleted. With --control the power fails before store-1 begins to join.
 Needs python3-grpcio."""

@@ -1,4 +1,4 @@
-"""A member's disk has room for two copies of the store, as docs/store.md asks, so it can restart. One rebuild is cut short. The
+"""A member's disk has room for two copies of the store, as docs/install.md asks, so it can restart. One rebuild is cut short. The
 half-made copy stays on the disk, the member now asks for room for a third, and stays out for good, although joining would
 begin by deleting that copy. The sizes are scaled down: with the documented 18 GiB and a database near its quota, it takes
 a copy that got past 2 GiB. With --control the rebuild is not cut short. Needs root, for one tmpfs in a mount namespace of its own."""

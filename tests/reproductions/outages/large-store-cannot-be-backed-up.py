@@ -1,4 +1,4 @@
-"""A store with the journals of 70,000 VMs, a third of the fleet in docs/sizing.md, cannot be backed up. The listing takes longer
+"""A store with the journals of 70,000 VMs, a third of the fleet in docs/results.md, cannot be backed up. The listing takes longer
 than the 30 to 60 s of history that are kept, so the revision that it reads at is compacted, it starts again from its first
 page, and the command says that the store did not answer. A VM that has run for a while has 32 entries on average: each checkpoint
 adds one, and the 64th replaces them all. Here they are put straight into the store. With --control there are a quarter as many.

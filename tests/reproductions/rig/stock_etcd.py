@@ -1,4 +1,4 @@
-"""Moves a new cluster of one controller onto Debian's etcd, as docs/store.md's "On a stock etcd" allows. Needs `etcd` on PATH."""
+"""Moves a new cluster of one controller onto Debian's etcd, as docs/install.md's "On a stock etcd" allows. Needs `etcd` on PATH."""
 
 import json
 import os

@@ -1,5 +1,5 @@
 """A migration has been queued for longer than its deadline and 15 s, which is allowed. Its source then dies, and is fenced.
-docs/control.md says that it "follows the VM". Instead it fails at once, and says that no heartbeat has come from the VM's
+src/control/README.md says that it "follows the VM". Instead it fails at once, and says that no heartbeat has come from the VM's
 new host for all that time, though that host was up and heard throughout. With --control the source dies after a short wait."""
 
 import sys

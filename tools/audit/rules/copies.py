@@ -9,7 +9,7 @@ from ..record import CRASHES, LOSSES_OF_RECORDS, Record
 
 # Our reading of "within seconds", for a machine that may be busy.
 _RESUMES_WITHIN_S = 10
-# docs/runner.md: a lowered budget binds this long after it was accepted.
+# workloads/README.md: a lowered budget binds this long after it was accepted.
 _RETUNE_BINDS_AFTER_S = 1
 
 

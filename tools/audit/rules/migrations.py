@@ -5,7 +5,7 @@ import collections
 from ..record import AFTERMATH_S, CRASHES
 from . import room
 
-# docs/runner.md: how late a pause may begin, and a migration be reported, after its deadline.
+# workloads/README.md: how late a pause may begin, and a migration be reported, after its deadline.
 _PAUSE_GRACE_S = 1
 _REPORT_GRACE_S = 5
 _EASY_BYTES_PER_S = 2**20

@@ -46,7 +46,7 @@ _RULES = (
 
 
 def summarize(plan, events):
-    """The contents of summary.json (docs/records.md). `events` are in the order in which they happened."""
+    """The contents of summary.json (workloads/README.md). `events` are in the order in which they happened."""
     timeline = Timeline(plan, events)
     violations = [f"{label}: {violation}" for label, rule in _RULES for violation in rule(timeline)]
     return {"ok": not violations, "violations": violations, **figures.compute(timeline)}

@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 from .. import schema
 from ..plan import Vm
 
-# What a fault excuses (docs/workloads.md): a pause that began this soon after it healed, and this much more delay than
-# its own length.
+# What a fault excuses (workloads/README.md): a pause that began this soon after it healed, and this much more delay
+# than its own length.
 _PAUSE_AFTERMATH_S = 1.0
 _DELAY_AFTERMATH_S = 10.0
 

@@ -1,4 +1,4 @@
-"""What docs/workloads.md asks beyond the promises: each `expect`, finished drains, and little time lost to guests."""
+"""What workloads/README.md asks beyond the promises: each `expect`, finished drains, and little time lost to guests."""
 
 import collections
 

@@ -1,4 +1,4 @@
-"""The figures of summary.json (docs/records.md)."""
+"""The figures of summary.json (workloads/README.md)."""
 
 import collections
 import itertools

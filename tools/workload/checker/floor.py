@@ -1,4 +1,4 @@
-"""The main number (docs/workloads.md): how long a drain took, and the least that the links and devices allowed."""
+"""The main number (workloads/README.md): how long a drain took, and the least that the links and devices allowed."""
 
 import collections
 import math

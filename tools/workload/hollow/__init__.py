@@ -1,1 +1,1 @@
-"""Hollow hosts (docs/hollow-hosts.md), of which one process of baton-hollow runs many."""
+"""Hollow hosts (workloads/README.md), of which one process of baton-hollow runs many."""
