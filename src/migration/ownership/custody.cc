@@ -45,8 +45,10 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
   if (new_epoch && is_down_after_failed_start(record())) no_start_before_ = now + kTimeToReassign;
   confirmed_ = false;
   const cluster::Attempt& attempt = record().attempt();
-  queue_left_at_ = attempt.has_started_on_source_ms() ? Time{std::chrono::milliseconds{attempt.started_on_source_ms()}}
-                                                      : now - from_ms(view.migration_age_ms());
+  // It rests on what the source says of its clock, which may be too much for a Time to hold.
+  constexpr int64_t kFarthestMs = int64_t{1} << 41;
+  const std::chrono::milliseconds started{std::clamp(attempt.started_on_source_ms(), -kFarthestMs, kFarthestMs)};
+  queue_left_at_ = attempt.has_started_on_source_ms() ? Time{started} : now - from_ms(view.migration_age_ms());
 }
 
 void Custody::on_reply(Time now, const cluster::ChangeReply& reply) {
