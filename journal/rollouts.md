@@ -79,6 +79,9 @@ timed by itself. All of these ran on a 32-core machine that others kept busy (a 
 hosts, and those are the ones that it has just done. In the first real run a host lost about 0.15 s before its drain and 0.1 s after it. The rest is the copy, which took 3.5 s where
 the link allows about 2.6: four sources send to the four or five hosts that are done and have room, and each places all of its VMs before the next such host is back.
 
+With the order and the even ending below, three pairs on a quiet machine ([figures](../docs/results.md#rollouts)) met the targets, but were level with the script once, and 3% and 5% faster. So most of the
+earlier lead in time was the busy machine. That file's hosts are nearly alike, so a wave has no straggler, and the order has little to choose from. The pauses' p99 is 4 to 8 ms longer than the script's; that was not traced.
+
 ## The order of hosts
 
 `RolloutPace` in the simulator runs whole rollouts with real agents and controllers on virtual links, so its times are exact. A fleet has 40 hosts in 4 racks, a window of 4 and
@@ -200,7 +203,7 @@ the rollout is unfinished. The trial has not been changed; `trial.cc` shows what
 
 ## What remains
 
-- **`rollout-fleet.toml` has not been run to its end, and is likely to miss its target** until the costs above are cut. `rollout.toml` has not been timed since the order of hosts changed, and no figure in real time is from a quiet machine.
+- **`rollout-fleet.toml` has not been run to its end, and is likely to miss its target** until the costs above are cut.
 - The simulator has not run a million migrations of rollouts on one commit. It takes about 8 ms of a processor for each.
 - Hosts whose VMs fail to move are blocked, not failed, so a cause that stops every migration does not halt a rollout. It goes on to disturb each VM once.
 - A voter of the store can be ready before another host has taken its vote, if it has no VMs. That costs time if most voters are in one window.
