@@ -59,6 +59,33 @@ TEST_F(Rig, ARetryDoesNotWaitForAClusterTimeThatHasGoneBack) {
   EXPECT_EQ(migration(name).attempts(), 2);
 }
 
+class VotersWithNoPositionTest : public Rig {
+ protected:
+  // In a fleet that is too large to wait for every host, once a new timeline has begun.
+  uint32_t hosts_awaited(bool agents_restarted) {
+    Node& first = start_controller();
+    std::vector<std::string> names;
+    while (names.size() < 40) add_host(names.emplace_back(fmt::format("h{}", names.size())));
+    wait(2s);
+    first.kill();
+    for (const std::string& name : names) {
+      host(name).position.Clear();
+      if (agents_restarted) host(name).restart();
+    }
+    asked = &start_controller();
+    wait(20s);
+    return call(&Api::get_cluster, "").value().hosts_awaited();
+  }
+};
+
+TEST_F(VotersWithNoPositionTest, CountIfTheirFirstAgentsStillRun) {
+  EXPECT_EQ(hosts_awaited(/*agents_restarted=*/false), 0);
+}
+
+TEST_F(VotersWithNoPositionTest, DoNotCountIfAnEarlierAgentMayHaveHadOne) {
+  EXPECT_GT(hosts_awaited(/*agents_restarted=*/true), 0);
+}
+
 TEST_F(Rig, InAPairTheSyncOfTheDestinationIsEnoughButNotThatOfTheSource) {
   start_controller();
   for (const char* name : {"a", "b"}) add_host(name);

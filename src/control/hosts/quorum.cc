@@ -164,13 +164,18 @@ void Quorum::take_attendance(Record& record) const {
     record.clear_attended_blank();
   };
   if (record.attended_timeline() != timeline) start_afresh(timeline);
+  // A host can be named a voter before its Welcome has given it a position. If it still has the only agent that it
+  // ever had, it has lost none. A small fleet does without such a vote, by hearing every host.
+  const auto has_first_agent = [&](const std::string& name) {
+    return !is_small(fleet) && sessions_.attached(name) && fleet.host(name)->record.earlier_runs().empty();
+  };
   Names hosts = voters_and_next(record);
   if (is_small(fleet)) {
     for (const auto& [name, host] : fleet.hosts()) hosts.insert(name);
   }
   for (const std::string& name : hosts) {
     if (has(record.attended(), name) || has(record.attended_blank(), name)) continue;
-    if (sessions_.remembers(name)) {
+    if (sessions_.remembers(name) || has_first_agent(name)) {
       record.add_attended(name);
     } else if (sessions_.lists_nothing(name)) {
       record.add_attended_blank(name);
