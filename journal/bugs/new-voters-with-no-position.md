@@ -13,4 +13,6 @@ their first positions were provisional, so they could not vote. A fleet of up to
 
 The fleet's start hung in 3 runs of 120 before, and in none of 240 after. `VotersWithNoPositionTest` has both sides of the rule.
 
+**Wrong turn.** The first version still hung in 13 runs of 240. It passed over hosts that had been counted as blank while the fleet was small. Only those runs show that case.
+
 **Left.** If most of those agents also restart before the timeline is confirmed, the cluster waits for an operator, as after the loss of their disks.

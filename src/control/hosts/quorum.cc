@@ -174,7 +174,8 @@ void Quorum::take_attendance(Record& record) const {
     for (const auto& [name, host] : fleet.hosts()) hosts.insert(name);
   }
   for (const std::string& name : hosts) {
-    if (has(record.attended(), name) || has(record.attended_blank(), name)) continue;
+    // The fleet may have been small when it was counted as blank.
+    if (has(record.attended(), name) || (has(record.attended_blank(), name) && !has_first_agent(name))) continue;
     if (sessions_.remembers(name) || has_first_agent(name)) {
       record.add_attended(name);
     } else if (sessions_.lists_nothing(name)) {
