@@ -4,7 +4,7 @@
 
 `drain-2000` at 2 ms took 1.25 times its floor, with a p99 pause of 63 to 75 ms. The targets are 1.12 and 40. We believed that
 [a sixth less processor time](leaving-congestion-to-the-kernel.md#why-the-port-takes-13-and-not-115) would close the gap. **Nothing below has moved the drain
-time**, and the pause only a little. What we did learn is where the time goes.
+time or the pause**, and it saves only 5% of the processor time. What we did learn is where the time goes.
 
 ## The limit, and the losses
 
@@ -52,6 +52,17 @@ The rest is from single runs of one rack of ten sources, on a very busy machine.
 
 An agent's time is flat: of its main thread's, TLS has 27%, `send` and `recv` 17%, its own decisions 16%, parsing 6% and new pages 5%. It spends about 0.2 ms for each wake, and
 most wakes remain when there are far fewer chunks. The next things to try are choosing the next destination by its rack's queue, and starting destinations' processes more slowly.
+
+## Before and after
+
+All that was kept, with other work on the data path and the control plane, in turn on a quiet machine, on seeds 8431 to 8433. Each commit ran under its own runner. No run lost an attempt or broke a promise.
+
+| | Drain over floor | Pause p99, ms | CPU s a GiB | API p99, ms | The cores waited for the machine's host, s |
+| --- | --- | --- | --- | --- | --- |
+| 1252ac9a | 1.37, 1.26, 1.25 | 56, 73, 66 | 30.4, 30.3, 29.5 | 150, 172, 205 | 10, 4, 4 |
+| 84f441a1 | 1.28, 1.26, 1.29 | 55, 76, 60 | 28.8, 28.4, 29.1 | 123, 147, 236 | 5, 1, 11 |
+
+The most that one guest lost rose from 138, 160 and 439 ms to 153, 614 and 477. That was not traced.
 
 ## Three ways in which a VM was held up
 
