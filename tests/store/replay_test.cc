@@ -4,10 +4,12 @@
 #include <absl/strings/str_cat.h>
 #include <gtest/gtest.h>
 
+#include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 #include <random>
 
 #include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
+#include "etcd/wal/walpb/record.pb.h"
 #include "security/files.h"
 #include "store/batch.h"
 #include "store/database.h"
@@ -287,6 +289,35 @@ TEST_F(ReplayTest, ABadBitInTheHeaderOrTypeOfAnyFrameIsNoticed) {
       EXPECT_TRUE(summary.is_cut || summary.is_garbled) << "bit " << bit - 8 * at << " of the frame at " << at;
     }
     at += 8 + (boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(&log[at])) + 7) / 8 * 8;
+  }
+}
+
+TEST_F(ReplayTest, ALengthThatHasLostItsOnlyBitAtTheEndOfASectorIsNoticed) {
+  cluster_.kill_all();
+  std::string log;
+  std::string all_data;
+  // Draws the data again until its checksum's varint gives the record that size.
+  const auto add_frame = [&](int type, size_t size) {
+    walpb::Record record;
+    record.set_type(type);
+    for (char filler = 1; record.ByteSizeLong() != size; ++filler) {
+      record.set_data(std::string(size - (size > 128 ? 11 : 10), filler));
+      const std::string covered = all_data + record.data();
+      record.set_crc(boost::crc<32, 0x1EDC6F41, 0xFFFFFFFF, 0xFFFFFFFF, true, true>(covered.data(), covered.size()));
+    }
+    all_data += record.data();
+    const uint64_t header = boost::endian::native_to_little(uint64_t{size});
+    log.append(reinterpret_cast<const char*>(&header), sizeof header).append(record.SerializeAsString());
+  };
+  add_frame(/*type=*/4, 64);
+  add_frame(/*type=*/1, 424);
+  add_frame(/*type=*/5, 64);
+  const std::filesystem::path live = cluster_.disk(0) / "live";
+  for (const char length : {'\x40', '\0'}) {
+    log.at(504) = length;
+    security::replace_file(live / "member/wal/0000000000000000-0000000000000000.wal", log, security::kPrivate);
+    EXPECT_FALSE(member::summarize_log(live).is_cut);
+    EXPECT_EQ(member::summarize_log(live).is_garbled, length == 0);
   }
 }
 

@@ -163,12 +163,27 @@ bool has_whole_record(const std::string& written, const Tail& tail) {
   return false;
 }
 
+// A header that ends a sector is all that the sector has of its frame. If the length is a power of two, one bad bit
+// makes that look unwritten.
+bool may_have_lost_its_length(const Tail& tail) {
+  const uint64_t start = tail.offset + sizeof(FrameHeader);
+  std::ifstream file{tail.segment, std::ios::binary};
+  if (start % kSector != 0 || file.seekg(static_cast<std::streamoff>(start)).peek() <= 0) return false;
+  for (uint64_t size = 8; size <= kLargestRecord; size *= 2) {
+    std::string frame(sizeof(FrameHeader) + size, '\0');
+    if (!file.seekg(static_cast<std::streamoff>(tail.offset)).read(frame.data(), std::ssize(frame))) break;
+    if (has_whole_record(frame, tail)) return true;
+  }
+  return false;
+}
+
 enum class End { kWholeOrTorn, kGarbled, kCut };
 
 // A power cut leaves a part of the bad frame unwritten, or fills sectors with garbage. So it has gone bad since if a
 // whole frame follows, or if nothing does and it is all there, with no sector of its own that could be the garbage.
 End end_of(const Tail& tail) {
   const std::string written = written_after(tail);
+  if (written.empty() && may_have_lost_its_length(tail)) return End::kGarbled;
   End end = has_whole_record(written, tail) ? End::kGarbled : End::kWholeOrTorn;
   FrameHeader header{};
   for (size_t at = 0; at + sizeof header <= written.size(); at += sizeof header) {
