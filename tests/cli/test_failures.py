@@ -1,5 +1,6 @@
 """What goes wrong must not look like success: in an exit status, in a list or in a metric."""
 
+import json
 import re
 import socket
 import subprocess
@@ -59,7 +60,8 @@ def test_a_migration_that_fails_after_a_long_pause_counts_as_over_budget_and_sho
             eventually(lambda: cluster.json("host", "show", "host-1")["state"] == "UNREACHABLE", "it to be missed")
             cluster.crash("host-1")
     cluster.fence("host-1")
-    assert int(cluster.json("migration", "watch", "web", status=1)["tally"]["pause_us"]) > 2_000_000
+    *_, ended = cluster.run("--json", "migration", "watch", "web", status=1).stdout.splitlines()
+    assert int(json.loads(ended)["tally"]["pause_us"]) > 2_000_000
 
     def metrics():
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
