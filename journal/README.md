@@ -12,6 +12,9 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [baseline](baseline.md): the commit that later ones are measured against
 - [leaving-congestion-to-the-kernel](leaving-congestion-to-the-kernel.md): the present transport, one window of rate times round trip, against four others
 - [where-a-full-drain-loses-time](where-a-full-drain-loses-time.md): the start, the middle and the end of `drain-2000`, and what did not speed it up
+- [keeping-sources-apart](keeping-sources-apart.md): why a source fills one destination after another, and uses Reno on a slow link
+- [the-tail-of-a-drain](the-tail-of-a-drain.md): slow devices' state before memory, and a path that stayed slow for good
+- [tenants-and-random-networks](tenants-and-random-networks.md): what drawn networks found, and what became of the old transport's tests
 - [repeated-chunks](repeated-chunks.md): which copy of a stalled chunk counts
 - [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue, against paced rates
 - [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic
@@ -25,6 +28,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [placement-by-resources](placement-by-resources.md) and [packing-devices](packing-devices.md): finding room in a full fleet, and making it
 - [avoiding-hosts](avoiding-hosts.md): what one VM learns of a host serves the others
 - [rollouts](rollouts.md): maintaining a fleet with a record for each host, and leases for workers
+- [policies](policies.md): what a VM asks of its own moves
 - [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
 - [time-left](time-left.md): what a drain's forecast rests on, and how far off it was
 - [predicting-the-pause](predicting-the-pause.md): declared times, measured load rates, and how far off the result is
@@ -40,6 +44,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 
 - [bounds-and-revocation](bounds-and-revocation.md): one walk over the schema, an account for each caller, and closing gRPC's sockets
 - [claims](claims.md): numbered files on shared storage, against a lock and against waiting for hosts
+- [journals-on-the-storage](journals-on-the-storage.md): a guest's writes without the store, and which rules the claims make needless
 - [storage-folder](storage-folder.md): who calls a mount that may hang, what a claim costs, and how two hosts check their mounts
 - [backends](backends.md): typed settings against opaque ones, the test hook, and the journal
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
@@ -81,29 +86,13 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [a-slow-control-plane](a-slow-control-plane.md): retries before starts, and attempts that outlast a controller's doubts
 - [a-busy-controller](a-busy-controller.md): walks, a mirror that fell behind, one hot key, and what an overloaded controller does
 - [standby-streams](standby-streams.md): a takeover with no handshakes, hedged reads, and a controller's start
-- [a-fleet-at-its-peak](a-fleet-at-its-peak.md): who hears hosts' traffic, who is let in first, and what breaks next; [sizing-runs](sizing-runs.md) has the earlier runs
+- [a-fleet-at-its-peak](a-fleet-at-its-peak.md): who hears hosts' traffic, and who is let in first; [sizing-runs](sizing-runs.md) has the earlier runs
+- [a-whole-zone](a-whole-zone.md): 100,000 hosts on 25 machines, how a controller reads a large store, and what breaks next
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
 - [many-machines](many-machines.md): runs on 52, and what a real network does to short queues
 - [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)
 
-## Open problems
-
-[real-networks.md](real-networks.md#what-is-left) has those of networks with delay and other traffic. On one without,
-**the bottleneck** of a drain is its busiest link, which is full from the third second to the last. Of the 9 or
-10 points over the floor in `drain-2000.toml`, 4.6 are TCP/IP headers, which the floor leaves out; 2.9 are state that
-changed after it was sent; and about 1.5 are the start, when 2,000 processes and their links are set up at once. To try:
-open an `at_once` drain's later attempts more slowly. On fast links it is the kernel, clearing the destination's pages.
-
-**Targets missed**
-
-| Target | Measured | Why, and what to try |
-| --- | --- | --- |
-| `drain-2000`: no pause over 300 ms, and a p99 of 100; `giant`: 1.5 times the floor | Met by the last three runs of each. One earlier run had 330 and 195 ms; 1.71 | The virtual machine's cores were being taken away just then, which we take for the cause ([baseline.md](baseline.md)). Light pauses now end at half the budget, which narrows the risk and does not remove it ([short-turns](short-turns.md#slack-for-a-stolen-core)). To try: end them sooner still |
-| The code for lost records at two thirds of its size | A ninth larger | The part that could be replaced was only a third of it ([restoring-the-store](restoring-the-store.md#size)) |
-| At most 0.1% of convergent schedules aborted | 0.060% of 66,000 fresh schedules, but 0.143% in one run of 11,000 | Storms that pass just before half the deadline, and gaps that come by chance ([stall-detector](stall-detector.md#room)). Livelocks reported in time, 99.65% against 99%, leave a little room to judge later |
-| At 40,000 hosts, a lost controller's racks served within 10 s, and an API p99 of 100 ms | The last three runs had 10.7 to 11.1 s, and 96 to 103 ms. Two earlier ones had 8.0 and 8.1 s, 80 and 65 ms. On a machine whose cores were being taken away: 12.1 to 23.6 s after a pause, 8.2 to 14.9 after a crash, and 113 to 196 ms | Three controllers greeted 800 to 1,150 hosts a second, and a pause needs 1,200. Try more controllers, or a second thread at the turnstile ([reconnection-storms.md](reconnection-storms.md#the-third-round-the-tail-after-a-pause)) |
-
-**Weak spots that no target names**
+## Weak spots that no target names
 
 - **Without real-time priority, a starved host can break promise 5.** Nothing may resume a VM after the grant. A stall
   of the whole machine can do so even with it.
@@ -115,9 +104,41 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 - **Whether there is another destination is judged once**, when an attempt is opened ([resuming.md](resuming.md)).
 - **The store tests' own probe gives a handshake 1 s.** That failed `EachInTurnComesBackWithAnEmptyDisk/5` once, under
   ThreadSanitizer at a load of 280 on 12 cores. The members no longer have that limit.
-- **etcd on a disk that is shared with the hosts** makes guests' writes, and recovery, take seconds.
+- **etcd on a disk that is shared with the hosts** makes recovery take seconds.
 - **Checkpoints are rarely used**, since a host writes none while it migrates. Replay is fast only because the simulated
   state is a function of its inputs.
 - **Admission keeps nothing for the zero pages of VMs that run**, nor for what another agent in the same cgroup has
   promised. It has not been run under a real cgroup's limit ([memory-allocation.md](memory-allocation.md#in-a-container)).
 - [The checks' page](../tools/promise_check/README.md) ends with what nothing checks.
+
+## The bottleneck
+
+**A full drain** takes 15 to 17 points over its floor. Headers are 4.6 of them, and state that is sent again about 3. The rest is the start, when 2,000 processes and their links are set up at once,
+and a tail in which the busiest hosts finish alone. The hosts' 27 cores are 90% busy, a quarter of that with the emulated delay, so any stall empties the queues. With no delay it takes 1.10.
+Try first three quiet pairs of [Reno and the shortfall](keeping-sources-apart.md), and then keep hosts from taking their own handshakes for tenants.
+
+**On fast links** it is the processors: half in the kernel's network, and a third in AES. **In a large fleet** it is reads that wait behind the store's bursts of writes.
+
+## Targets missed
+
+[The results](../docs/results.md) have the figures, and how many runs each rests on. Many rest on one.
+
+| Target | Missed by | Why, and what to try next |
+| --- | --- | --- |
+| `drain-2000` | 4%; its API's p99 by a quarter, in one run of three | Above |
+| The same with three kills | 31%; the pause by 80% | One starved run of earlier code. Measure it again |
+| `few-spares`; `bbr-4` | 0.4%; 3%, and its pause by 45% | Tenants keep more than they must ([tenants-and-random-networks](tenants-and-random-networks.md)) |
+| The pauses of `short-queues` and `real-network` | 28%; 60% | Not traced. Reno halved the last state's time in `drain-2000` |
+| No attempt lost without a fault | Two in `busy-links`, and up to seven in `fleet.toml` | In the second, needless redirections. Have sources report each path's queue ([drain-scheduling](drain-scheduling.md#redirections-between-equal-hosts)) |
+| `slow-devices` | 10 to 51% | The simulator gains more than real runs do, and why is not known ([the-tail-of-a-drain](the-tail-of-a-drain.md)) |
+| `fast-host`; its CPU; `big-devices` | 47%; 82%; 19% | The roofline program misses the first two as well on this machine. Try kernel TLS, and fewer copies ([fast-hosts](fast-hosts.md)) |
+| Twice QEMU's rate, for half its CPU | 1.5 times, for 0.54 | It is over twice if QEMU's start-up counts, as Baton's does |
+| `idle-pause` | 40% | [fast-hosts](fast-hosts.md) |
+| Real guests' pause; their blackout | 33%; threefold | QEMU translates the guest's code afresh. Run it with KVM ([against-virsh](against-virsh.md)) |
+| The API's p99 at 40,000 hosts | Three to tenfold on shared cores; 1.2 to 2.2 times on its own, and 3.5 in a rollout | Offer reads that may be a few seconds old ([a-whole-zone](a-whole-zone.md)) |
+| There, the API after all controllers restart; a crash's takeover | 36%; up to 15%, on its own machines | Huge pages throughout meet both, for a third more memory |
+| The zone's drain, API, takeover and restart | 4%; 27 times; 90%; 125% | [What breaks next](a-whole-zone.md#what-breaks-next). Then cells |
+| Ten million simulated migrations on the final code | Four fifths | Each costs three times what it once did. The last two million still found a bug, so run the rest |
+| No voters, and no journal in the service | Both remain | The voters guard names, deletions and revocations, and the store keeps older processes' journals ([journals-on-the-storage](journals-on-the-storage.md)) |
+| The code for lost records at two thirds of its size | A ninth larger | The part that could be replaced was only a third of it ([restoring-the-store](restoring-the-store.md#size)) |
+| At most 0.1% of convergent schedules aborted | 0.15% in some small samples | Storms that pass just before half the deadline ([stall-detector](stall-detector.md#room)) |

@@ -64,6 +64,24 @@ or a listing that is parsed on several threads and leaves the receipts until las
 
 **A thousand drains** were not measured again: two runs at a load of 300 to 500 did not end in 130 s. The last figure is 33.8 s, against 36.4 for one drain.
 
+## Against the code before the regression
+
+`fleet.toml` as it is, seeds 5601 to 5603, in turn. Every run kept every promise. The later commit has all of two rounds, so no figure belongs to one change.
+
+| | e7eb21a3 | a8cb5824 |
+| --- | --- | --- |
+| Drain over floor | 1.152, 1.069, 1.034 | 1.009, 1.011, 1.084 |
+| Attempts lost | 5, 0, 2 | 4, 10, 6 |
+| Of those, needless redirections | None | 4, 7, 2 |
+| API median, ms | 84, 11, 11 | 14, 14, 34 |
+| API p99, ms | 114,358, 264, 219 | 189, 142, 493 |
+| Last host served again, s | 81.8, 21.0, 20.9 | 3.2, 3.0, 5.6 |
+| Sound hosts called unreachable | 2,030, 1, 0 | 0, 0, 0 |
+| A controller's memory, MiB | 1,959, 1,777, 1,814 | 2,617, 2,614, 2,629 |
+| The cores waited for the machine's host, s | **297**, 10, 47 | 3, 6, **241** |
+
+Each commit had one run whose cores were taken away. The old code collapsed in its one, and the new code only slowed. Redirections, the API's median and memory are still worse than before.
+
 ## The zone
 
 | `zone.toml`, scaled to | Load | Result |
@@ -72,7 +90,7 @@ or a listing that is parsed on several threads and leaves the receipts until las
 | 600 hosts, 6,000 smaller VMs and 30 at once; Baton fences after 15 s | About 270 | Every promise held. 1.107 times the floor, API p99 466 ms. The dead hosts' VMs ran after 15.7 s |
 | 50,000 hosts and 475,000 VMs | About 200 | **It had not finished starting after 540 s** |
 
-So nothing is known of the zone beyond `fleet.toml`'s size, and its store was not backed up. What breaks next, by arithmetic and by reading:
+[A later run](a-whole-zone.md) had the whole zone. Before it, this is what we expected to break, by arithmetic and by reading:
 
 1. **The machine.** 40,000 hosts take 23 cores. The zone needs about 60, and over 50 GiB for its 14 controllers alone.
 2. **A controller's start** grows with the store: about a minute for a million VMs, against a target of 20 s.

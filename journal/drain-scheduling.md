@@ -185,8 +185,21 @@ Printing each verdict showed two gaps in the model.
 
 On `few-spares` at a fifth of its size, all at once, three seeds took 1.14, 1.19 and 1.16 times the floor before, and 1.20, 1.19 and 1.15 after. `mixed-destinations` was not run again.
 
-**Open.** The rule still assumes that a source's paths get about equal rates. They get rates in proportion to their windows, which can stay uneven. Only the source can tell that from a full destination.
-Asking for more evidence here would miss `few-spares`, whose thin host is nearly half as fast as the others.
+**Uneven paths.** The rule still assumed that a source's paths get about equal rates. They get rates in proportion to their windows, which can stay uneven, and `fleet.toml` lost 2 to 7 attempts a run so.
+Printing the evidence showed sources with full links that gave one path 1,560 MB/s and three others 520, for most of a minute. The rule took 1,560 for what each could have.
+But a path of a full link gains only what another gives up. So unless the source says that its link has room, a path is now offered at most its max-min share of what the fastest source sends.
+
+**That did not end it.** Four runs of `fleet.toml` on [eleven machines](a-whole-zone.md) then had 2, 0, 6 and 2 redirections, which is too few runs to show a gain. The near misses that we printed were splits of four to one, just at the threshold.
+Counting only half of what other paths would give up should end that, but it costs where destinations really differ. These are simulated drains over their least time, each the mean of three seeds,
+to two hosts of 8 MiB/s and two thin ones:
+
+| Sources | Thin links, MiB/s | Before | Max-min share (**kept**) | Half of it |
+| --- | --- | --- | --- | --- |
+| 1 | 1, 2, 3, 4 | 1.01, 2.47, 1.81, 1.18 | 1.01, 2.47, 1.81, 1.18 | 1.03, 2.47, 1.81, 1.18 |
+| 2 | 1, 2, 3, 4 | 1.15, 1.19, 2.38, 2.05 | 1.15, 1.20, **2.73**, 2.05 | 1.15, 1.25, 2.73, 2.05 |
+| 6 | 1, 2, 3, 4 | 1.14, 1.10, 1.20, 1.26 | 1.14, 1.11, 1.15, 1.23 | 1.14, 1.16, 1.17, 1.27 |
+
+So the kept rule is worse in one case of twelve, which was bad already. With one or two sources no rule here finds a host that is a third as fast. The source sees the queue on each path, and should report that.
 
 ## The order of attempts that start together
 

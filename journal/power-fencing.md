@@ -52,6 +52,23 @@ once in 15 failures at 650 a day. A share of 50% is 20,000 hosts. The count leav
   guest. Any process of the VM's group now counts.
 - The simulator's own check called one true fence false: the run's registration had reached the store after the power went.
 
+## A beat that stops without notice
+
+[An independent test](reviews/power-fencing.md) had two sound hosts cut: one that rebooted slowly with VMs on record, and one with no guest and no agent whose VM was then started.
+Both were first left in the manual. Their common cause was that the beat meant "a guest runs", while the planner read its end as "the machine hangs".
+
+| Option | Verdict |
+| --- | --- |
+| A longer wait | No. Some servers take ten minutes to boot, and every hung host's VMs would wait as long |
+| Turn the host on again after its fence | No. The harm is the cut, which may fall in the middle of a firmware update |
+| Begin the wait again at `vm start` | No. The same host is cut a minute later |
+| The agent says goodbye to its controller | It covers only the reboot, and needs the controller and the store at that moment |
+| **The beat goes on while the machine runs, and gives notice before it may end** | Chosen. Notice is an interval of 0, so no format changed. The search of each VM's process group for one that runs is gone |
+
+Notice has no time limit, like a cordon. The price is that a host which hangs in its reboot, or a VM that is started where no agent runs, waits for a person, who is paged.
+A crash with a slow boot is still cut: nothing outside the machine tells that from a hang, and its guests are dead already. The simulator's check is now that no host is
+sent a cut while it runs, with or without guests.
+
 ## Figures
 
 All on a 32-core machine that was busy with other work, at a load average of 40 to 260, and `fence_after_s = 15`. None is from `scripts/bench`.
@@ -62,15 +79,15 @@ All on a 32-core machine that was busy with other work, at a load average of 40 
 | `storms/power-lost.toml` with 1,000 of 5,000 hosts lost, and a rollout of 1,000 others | 5,000 VMs restarted after 18.1 s at the median, and 18.8 s at worst; none cut; the rollout took 1.14 times its floor | 45 s, of 40,000 hosts |
 | The same with 40,000 hosts | No result. At a load average of 500 the fleet had not started within five minutes | |
 | `storms/half-cut-off.toml` with 2,000 hollow hosts; with 12 real ones | In five minutes no cut, fence or restart. Every silent host was held as `partition` | The same |
+| The same as written, with 10,000 hosts, seed 4922 | In five minutes no cut or fence, and all 5,000 were held as `partition`. It was ended as the hosts came back, so the checker never ran | The same |
 
-The frozen host is the slowest. Its silence counts from when its stream timed out, about 2 s after the fault, since a controller does not store when it last heard a host.
+[The current figures](../docs/results.md#power-fencing) have three more seeds, and 40,000 hosts. The frozen host is the slowest. Its silence counts from when its stream timed out, about 2 s after the fault, since a controller does not store when it last heard a host.
 Hollow hosts use a shell script as their agent. With `fence_ipmilan`, the reading before the fence of 1,000 hosts would take about 120 s of processor time at the planner.
 
 ## Left to do
 
 - No real BMC, outlet or NFS mount has been tried. The beat relies on a mount that checks a file afresh when it is opened.
 - Hollow hosts have no shared storage, so they have no beat and are never cut. As witnesses they answer nothing, so a real host among many hollow ones is held as `no_second_opinion`.
-- An independent test had a sound host cut that ran no guest: its agent was stopped, and its stopped VM was then started. A beat for the kernel alone would
-  prevent that, but would leave the VM down until a person acted. We kept the cut, since it harms no guest, and the manual says so.
+- The order in which systemd stops the agent and unmounts the storage has not been tried in a real reboot.
 - Only the planner runs agents, so a controller that lacks the credentials shows that only once it plans.
 - The reserve is one share of the whole fleet. Its first use at a controller counts every host once, on the core thread.

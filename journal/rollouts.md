@@ -178,6 +178,68 @@ The web page was looked at in Chromium meanwhile. A rollout's view took 2 s to a
 a few late agents, which held nothing up; it now says so only if no host is emptying. On the fleet's view, a rollout's drains fill the list, and those that the planner has yet to reach
 wrongly say that they wait for room.
 
+## The whole of 40,000 hosts
+
+The first run to the end (0ce8a3db, seed 4601, 32 cores at a load of 30 to 70) kept every promise, and took 1.96 times its floor. In its first, quietest minute it did 65 hosts a second, and later 35 to 50.
+
+**The wrong guess was the planner.** Its profile was flat, and it was idle for 30% of that first minute. The history said more: a host's copy took 7.4 s there, which looked like the floor's 7.2, but those
+were the smallest hosts, which need about 5. Later it took 12.7 s. The same file cut to 480 hosts and a window of 30, with no faults, left the planner idle and was still slow.
+
+The cause was [the even ending](#ending-evenly). With five VMs on every host, a done host has its share at exactly five, so no stock of preferred room builds up. The hosts below their share were only as many as the
+sources, and VMs queued for their links while those of all other done hosts were idle. The simulator's fleets missed it because their means are not a whole number of VMs: at 72% of seven, each host takes six.
+
+| A done host below its share ranks with those that have it | 480 hollow hosts, seed 4601: over floor | Hosts that end full | Simulator, `even`: over floor | Unevenness, from 0.174 | `alike`: over floor | From 0.200 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Never, as before | 1.422 | 1 | 1.158 (1.182) | 0.077 | 1.118 (1.207) | 0.087 |
+| With three VMs on their way | Not run | | 1.146 (1.191) | 0.097 | 1.115 (1.181) | 0.099 |
+| With two | 1.120 | 63 | 1.112 (1.159) | 0.150 | 1.101 (1.187) | 0.133 |
+| With one | 1.102 | 139 | 1.101 (1.153) | 0.221 | 1.078 (1.150) | 0.234 |
+| **With two, and a host that is over its share by a whole VM ranks below both** | 1.115 | 28 | 1.112 (1.159) | 0.150 | 1.103 (1.184) | 0.133 |
+
+The hollow runs are one each, on a busy machine, the first three side by side. The simulator's are the mean of ten seeds, and the worst. The rows differ only in `kArrivalsOfABusyLink` and one line. A small fleet now
+ends less evenly than it did, though more evenly than it began. All ten `whole` fleets, which are 90% full, finish in 1.138 (1.173) with 1.120 moves.
+
+Three of the planner's costs went too. They were not timed one by one.
+
+| Share of its thread | What | Now |
+| --- | --- | --- |
+| 12% | Each 24 beginnings rehearsed up to 3,000 unplaced VMs, and then rested for 150 ms | A count by class shows that each VM could have a host to itself, and then only VMs in groups are rehearsed. In a window of 360 a host takes 4,830 steps, against 18,927 |
+| 8% | Asking whether the best destination is about to run dry, in vain four times in five | It now mostly is |
+| Part of that | Searching the hosts that are yet to be begun, after a done one was found | A kind of host that cannot win is skipped |
+
+With all that, on 11 machines with 78 cores (df012f23, seed 7401), the whole file took 1.218 times its floor. The machines changed too, so only the runs of 480 hosts show what placement gained by itself.
+The API's p99 was 348 ms, against a target of 100. That was not traced. The runner lists some thousands of migrations each second from the same controllers, which is the first thing to rule out.
+
+A rollout of 4,000 of those hosts then lost 299 attempts to destinations that were cordoned, and moved each VM 1.087 times, though 35,000 other hosts had room. Placement hears of 500 hosts at a time, and ranks those that it
+has not heard of first. By name, the rollout's own came nearly last. They now come first. That was not run again at that size.
+
+## Everything at once
+
+`bad-night.toml` needed faults of the guests' storage.
+
+| A storage that hangs | Verdict |
+| --- | --- |
+| Freeze a filesystem on a loop device | No. Writers cannot be killed, so a runner that dies would leave them for ever |
+| Cover the folder with a FUSE mount that never answers | No. Open files, such as guests' disks, would go on, and the waiting calls would fail instead of resuming |
+| **Stop a bindfs that serves it** | Chosen. It behaves as a hard NFS mount does, and ends with the run |
+
+Seeds 5101 to 5103 kept every promise. So did 5111 and 5112, with nine real guests and the faults' times drawn afresh. In 5113 the storage hung for 4 s just after a real guest's source had given it up, and the guest
+stayed paused for as long, since QEMU takes the disk before it runs. Nothing can undo a pause then. The table of promises had said that the VM runs, and now excepts real guests. The checker, which had excused that
+pause but still charged it to the migration, now leaves out just the time for which the disk hung.
+
+## Halting when migrations fail
+
+A host whose VM fails to move gives its place to another, so a cause that stops every migration went on to disturb every VM.
+
+| Halt | Verdict |
+| --- | --- |
+| At `--max-failures` blocked hosts | No. One stubborn VM would halt a default rollout, and 40,000 hosts have hundreds |
+| Once more are blocked than done | No. A cause that begins half way would reach all the rest |
+| At a window of them in a row | No. If half of all migrations fail, 3% of hosts still empty, and 1,000 never fail in a row |
+| **Once most of the latest window, or of the latest five, are** | Chosen |
+
+The planner checks that just before it would begin hosts, and stores the halt. Worked out from the steps like the other halt, it would end by itself as the last ready hosts were reported.
+
 ## Drains with too little room
 
 A drain took from its fullest host first, and so left every host partly full. It now rehearses its hosts together and singly. Only if more VMs are left over together than
@@ -194,18 +256,19 @@ rollout in seven ends with every host done, since workers fail hosts and most fl
 | 7e7ad202, the least memory first | 110,805 | None |
 | With the retries and the even ending | 110,693 | None |
 | The same, with hashed indexes and less gossip | 277,031 | 45710666 |
+| e621c608, seeds 46000001 to 46019892 | 1,108,637 | 46004679 |
 
 In none was a host ready with a VM on it, or a limit or a policy broken.
 
 Seed 45001538 of 95ba386a found a host that had returned, and was still blocked as fenced, since the window was full. A blocked host is now looked at without waiting for its turn.
 In seed 45710666, a request stayed unanswered after the rollout had finished and most voters had lost their disks. Baton then waits for an operator, but this trial's mends a lost quorum only while
-the rollout is unfinished. The trial has not been changed; `trial.cc` shows what it lacks.
+the rollout is unfinished. The trial's operator now mends it afterwards too. The seed fails on 0f119bbc, and passes there with only that change. On later commits it takes another course.
+
+In seed 46004679 two faults slowed one link by 4,096 times in all during a pause. The simulated link keeps that rate for what is already queued, so the fault lasted 422 s, and the trial waits only 400 s for faults to heal.
+A copy of the trial that waited longer broke no rule. The trial has not been changed. Its `slow_link` should send the queue at the mended rate.
 
 ## What remains
 
-- **`rollout-fleet.toml` has not been run to its end, and is likely to miss its target** until the costs above are cut.
-- The simulator has not run a million migrations of rollouts on one commit. It takes about 8 ms of a processor for each.
-- Hosts whose VMs fail to move are blocked, not failed, so a cause that stops every migration does not halt a rollout. It goes on to disturb each VM once.
 - A voter of the store can be ready before another host has taken its vote, if it has no VMs. That costs time if most voters are in one window.
 - A rollout's limits and settings cannot be changed once it has started, and its reserve is not kept by pool or device model.
 - A drain of over 4,096 VMs does not empty whole hosts first. While a controller does not hear the planner, a host that makes room gets a part of the cap on top of the others'.

@@ -327,7 +327,7 @@ Then ten million migrations with faults, and 100,000 seeds that lose records, on
 
 | Seeds | Cause |
 | --- | --- |
-| 913001103 | An easy VM was last in line on a host that had a third of [its rack's cap](bugs/racks-cap-holds-up-an-easy-vm.md), which is open |
+| 913001103 | An easy VM was last in line on a host that had a third of [its rack's cap](bugs/racks-cap-holds-up-an-easy-vm.md) |
 | 915001375 | [Nine loads in a row](bugs/loads-in-a-row-outlast-the-simulators-bound.md), which no service could overlap. The VM moved just as the bound ran out |
 | 915012647 | [After a lost pause, no other was thought to fit](bugs/lost-pause-strands-a-busy-guest.md), since fixed |
 

@@ -14,6 +14,15 @@ cluster tests at once.
 
 The later figures are from a machine that had other work. No check was deleted, and no limit changed.
 
+Two later runs with warm caches, in seconds. The first had the machine to itself. The second shared it with other work, and had some files to compile.
+
+| Commit | Build and lint | System and unit | Sanitizers | Fuzzers | Timed | In all |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0ce8a3db | 6 | 297 | 379 | 18 | 239 | 939 |
+| be5ac8d8 | 12 | 360 | 326 | 18 | 267 | 983 |
+
+Between them, each of the store's cases came to count as two cores and not four. Under ThreadSanitizer, eight at once use seven.
+
 **What helped**
 
 - One pool of 48 workers for all untimed Python tests, longest first. Each worker has its own loopback, mounts and process ids.

@@ -19,7 +19,7 @@ machine. A full uplink reads 96% there.
 
 `drain-500`, with two racks of sources and three of destinations, holds 96% throughout and takes 1.11. So the middle is the largest loss, and the cores are not all busy then.
 Our guess, untested: eight source uplinks feed nine destination uplinks, each host sends to one or two destinations chosen with no regard to their rack's load, and so little is in flight that
-a crowded destination rack leaves source uplinks idle. Late wakes would look the same. Running it with twelve destination racks would tell the two apart.
+a crowded destination rack leaves source uplinks idle. Late wakes would look the same. Running it with twelve destination racks would tell the two apart. ([The guess was right](keeping-sources-apart.md).)
 
 ## What we tried
 
@@ -66,7 +66,7 @@ The most that one guest lost rose from 138, 160 and 439 ms to 153, 614 and 477. 
 
 ## Three ways in which a VM was held up
 
-- **Tenants who cut their demand** by over half hold a host back for a minute. This is still open. We let the memory of their old rate fade if holding back had not brought them up to half in 4 s
+- **Tenants who cut their demand** by over half held a host back for a minute ([since mended](tenants-and-random-networks.md)). We let the memory of their old rate fade if holding back had not brought them up to half in 4 s
   (319d4b82 has that). But on `capped.toml` with one tenant flow they then kept 0.58, 0.48 and 0.42, and 0.45 is required. It is reverted, and the last two seeds now keep 0.58 and 0.54.
 - **A pause that needs over four fifths of an uplink** waited for its whole rack, since the other hosts keep 15%. They need that when reservations follow one another for ever. So only every third
   reservation leaves them 2%, and only for a second.

@@ -22,7 +22,7 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "No controller can write to the store, so guests' writes and migrations are waiting."
+          summary: "No controller can write to the store, so starts and migrations are waiting."
 
       - alert: BatonStoreNearlyFull
         expr: max(etcd_mvcc_db_total_size_in_use_in_bytes{job="baton-store"} / etcd_server_quota_backend_bytes) > 0.8
@@ -137,7 +137,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "A rollout has halted, since too many of its hosts failed. `baton rollout show` lists them."
+          summary: "A rollout has halted, since too many of its hosts or their migrations failed. `baton rollout show` lists them."
 
       - alert: BatonAgentRefused
         expr: max(baton_agents_refused) > 0

@@ -9,4 +9,7 @@ average over 100: the longest took 15 ms, and the devices took 3 ms to stop and 
 The VM seldom moves because the watchdog keeps 18 ms of the 30 for those processes to run again, and the pause needs more than the rest. To keep less would make
 overruns likelier. To refuse such a VM at once would spare it eight pauses, but would only hide the overrun, so neither was done.
 
+Later, 20 runs each of 0750a131 and of the next transport ran side by side, at a load of 85 to 140. No pause took over 20 ms, and 39 of the 40 VMs moved, half of them at the first attempt. Nothing had been
+aimed at this bug, and with no overrun to trace it stays open.
+
 **Test.** The script of this name, which shows it only now and then.

@@ -21,8 +21,8 @@ which could slow pauses on longer paths, and that has not been measured.
 One VM was once seen to repeat `reservation_unused` until its deadline. That did not come back, and is untraced. A stale round trip
 [did the same in the simulator](easy-vms-starve-beside-a-long-queue.md), and is fixed.
 
-**Still open.** In a later run, on a busy machine, one VM did lose a second pause. That was not traced. So the fix makes this rare, and does not
-end it, and the script and `short-queues-lose-longer-pauses` are listed as races. In two more runs of each, 2 to 4 VMs lost one pause and none a second.
-We found no small rule for the rest: quiet does not stop two pauses from sharing the queue, nor one pause from overfilling it.
+**The rest** went with the old transport, under which a VM still lost a second pause now and then, and in half of the runs of `short-queues-lose-longer-pauses`. The present one asks for quiet as soon as a path loses
+packets, and [repeats stalled chunks](../repeated-chunks.md). Each script ran 20 times at 0750a131, at a load of 35 to 110, and 20 times at 76add09f, at 50 to 250. No VM lost a second pause or was refused.
+Nor did two runs that began eight migrations at a time, one of them on a stock kernel, lose any. We found no load at which the bug still shows.
 
 **Tests.** Those scripts, and `SourceTest.AsksForQuietOnAPathThatHasLostAPause`.

@@ -16,7 +16,7 @@ QEMU guest, which ran only its firmware. After the fault, the host was watched f
 | The agent and `baton-qemu` are both stopped, while QEMU runs on | Cut. The beat looks at `baton-qemu`, and not at QEMU. It takes two faults |
 
 The last is fixed: the beat now goes on while any process of a VM runs. With that `baton-beat`, this case held as `seen_alive`, two others still did, and a frozen host was still cut.
-The first two remain, by choice, so that the VM can start elsewhere. `docs/fencing.md` names them.
+The first two [were fixed later](../power-fencing.md#a-beat-that-stops-without-notice), but for a reboot that follows a crash.
 
 ## What held
 

@@ -53,3 +53,12 @@ host. No cordon was left.
 | --- | --- |
 | The repeat printed that it waits for leases to end, and then nothing for nearly two minutes of a rollout that needs one. It did not say for how long | It now says when the first lease ends. The wait stays, since a killed command may have left work running on another machine |
 | Over 25 hosts ended with all 4 slots full, and the hosts that were done late had one or two small VMs | [Hosts that have their share rank lower](../rollouts.md#ending-evenly) |
+
+## A third trial, with fencing
+
+By a model that wrote none of these entries of the runbook, though it had read the code, and changed some. The commands were run as written.
+
+On e621c608, 40 hosts held 133 VMs in 160 slots, and the command was killed at the 20th host. The repeat said when the leases would end, and exited with 0. The maintenance ran 42 times, never on a host with a VM, and no cordon was left.
+
+A little earlier, on eight hosts with simulated BMCs and outlets, "Setting up power fencing", "A fence is held back" and "Losing a rack" did what they say. The passwords were in a folder of the
+local cluster's, so the commands that set up `/etc/baton/fence` were not run. A stopped real guest was started on a host whose agent was dead, and another host rebooted slowly. Neither was cut, and a frozen one was.

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "simulation/hollow/timeline.h"
+#include "storage/claim_files.h"
 #include "storage/memory_storage.h"
 
 namespace baton::hollow {
@@ -21,6 +22,18 @@ class PrivateStorage final : public storage::MemoryStorage {
     const std::string content = path == storage::kClusterIdFile ? cluster_.value : "";
     schedule([content] { return storage::Result{.status = storage::Result::Status::kOk, .content = content}; },
              std::move(done));
+  }
+
+  // A destination's claims never appear here. So it is shown as a host that writes none, for which the records speak.
+  void read_newest(std::string folder, uint64_t known, Done done) override {
+    if (!folder.starts_with(storage::claims_folder({}))) return MemoryStorage::read_newest(folder, known, done);
+    MemoryStorage::read_newest(std::move(folder), known, [done = std::move(done)](storage::Result result) {
+      if (claims::Claim claim; storage::from_text(result.content, claim) && claim.holders_size() == 2) {
+        claim.mutable_holders(1)->clear_token();
+        result.content = storage::to_text(claim);
+      }
+      done(std::move(result));
+    });
   }
 
  private:

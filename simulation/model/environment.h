@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "baton/vm.pb.h"
+#include "simulation/journal/calls.h"
 
 namespace baton::model {
 
@@ -30,7 +31,7 @@ struct Snapshot {
   bool operator==(const Snapshot&) const = default;
 };
 
-// Hears what happens to one host's VMs, as it happens. docs/records.md describes most of these events.
+// Hears what happens to one host's VMs, as it happens. workloads/README.md describes most of these events.
 class Observer {
  public:
   virtual ~Observer() = default;
@@ -63,6 +64,10 @@ struct Options {
   std::function<void(const VmName&, vm::DeviceStatus&)> distort;
   // If set, it says whether a process that is about to start or receive a VM finds no memory for it.
   std::function<bool(const VmName&)> out_of_memory;
+  // Carries out a call on the guests' storage, and answers later, on the VMs' scheduler. If it is not set, each call
+  // takes `storage_delay`, and the storage keeps nothing.
+  std::function<void(journal::Call, storage::Storage::Done)> use_storage;
+  Duration storage_delay = 2ms;
 };
 
 struct Environment {

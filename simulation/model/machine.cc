@@ -5,12 +5,6 @@
 #include "simulation/model/payload.h"
 
 namespace baton::model {
-namespace {
-
-// The entry that crosses a multiple of this many inputs replaces all before it.
-constexpr uint64_t kCompactEvery = 16;
-
-}  // namespace
 
 Machine::Machine(const Scheduler& clock, v1::VmSpec spec) : clock_(clock), spec_(std::move(spec)), base_(clock.now()) {}
 
@@ -68,20 +62,19 @@ void Machine::shrink(uint32_t device, Bytes bytes) {
   apply(mix(device, changed.initial_bytes()));
 }
 
-journal::Entry Machine::unappended() const {
+journal::Entry Machine::journal_entry(std::optional<uint64_t> from) const {
   journal::Entry entry;
-  entry.set_from(durable_);
+  entry.set_from(from.value_or(0));
   entry.set_to(contents_.sequence());
   entry.set_content(contents_.SerializeAsString());
-  entry.set_compacts(entry.from() / kCompactEvery != entry.to() / kCompactEvery);
+  entry.set_compacts(!from);
   return entry;
 }
 
 bool Machine::replay(const google::protobuf::RepeatedPtrField<journal::Entry>& journal) {
   for (const journal::Entry& entry : journal) {
-    if (!entry.compacts() && entry.from() != durable_) return false;
+    if (!entry.compacts() && entry.from() != contents_.sequence()) return false;
     if (!contents_.ParseFromString(entry.content()) || contents_.sequence() != entry.to()) return false;
-    durable_ = entry.to();
   }
   set_step(contents_.step());
   return true;
@@ -91,13 +84,11 @@ MachineState Machine::save() const {
   MachineState state;
   *state.mutable_contents() = contents_;
   state.set_step(snapshot().step);
-  state.set_durable(durable_);
   return state;
 }
 
 void Machine::restore(const MachineState& state, uint64_t damage) {
   contents_ = state.contents();
-  durable_ = state.durable();
   damage_ = damage;
   set_step(state.step());
 }

@@ -1,6 +1,7 @@
 // The state of a byte-free VM: a guest clock, and what its inputs have made of it. This is all that migrates.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "baton/journal.pb.h"
@@ -36,12 +37,8 @@ class Machine {
   // One more, that marks the step at which a migration brought it here.
   void arrive() { apply(0); }
 
-  // Inputs are durable once the journal has them.
-  uint64_t durable() const { return durable_; }
-  bool all_durable() const { return durable_ == contents_.sequence(); }
-  void set_durable(uint64_t inputs) { durable_ = inputs; }
-  // The entry that would make every input durable.
-  journal::Entry unappended() const;
+  // See journal::Journal::MakeEntry.
+  journal::Entry journal_entry(std::optional<uint64_t> from) const;
   // Returns false unless the entries form one journal, with no gap.
   bool replay(const google::protobuf::RepeatedPtrField<journal::Entry>& journal);
 
@@ -58,7 +55,6 @@ class Machine {
   v1::VmSpec spec_;
   Rhythm rhythm_{spec_.behaviour()};
   Contents contents_;
-  uint64_t durable_ = 0;
   uint64_t damage_ = 0;
   // The guest's clock showed `guest_base_` at `base_`.
   Time base_;

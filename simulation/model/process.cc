@@ -8,7 +8,8 @@
 namespace baton::model {
 namespace {
 
-constexpr Duration kRepeatAppendEvery = 500ms;
+// Small, so that a short trial fills several.
+constexpr Bytes kJournalPart{512};
 
 bool is_for_a_destination(const vm::Command& command) {
   return command.has_load() || command.has_verify() || command.has_run() || command.has_catch_up() ||
@@ -31,6 +32,7 @@ void Process::take_step(const Step& step) {
 void Process::make_progress() {
   // A hollow host's clock moves on meanwhile, and what falls due in that time must still get its wake.
   const Time began = now();
+  if (start_ && (recovered_ = journal_->take_recovered())) handover_.on_command(*std::exchange(start_, nullptr));
   if (sender_) sender_->work();
   if (receiver_) {
     vm::Event event;
@@ -40,7 +42,8 @@ void Process::make_progress() {
   handover_.on_time();
   if (may_regrow()) sender_->fire_timers();
   handover_.report_devices();
-  wake_at(std::min({handover_.next_wake(), repeat_append_at_, guest_ ? guest_->next_change(began) : kNever,
+  if (journal_) advance_journal();
+  wake_at(std::min({handover_.next_wake(), guest_ ? guest_->next_change(began) : kNever,
                     receiver_ ? receiver_->next_wake() : kNever, may_regrow() ? sender_->next_timer() : kNever}));
 }
 
@@ -52,13 +55,18 @@ void Process::fail(const std::exception& error) {
 void Process::on_command(const vm::Command& command) {
   take_step([&] {
     check_use(command);
-    handover_.on_command(command);
+    if (command.has_start() && !journal_) {
+      open_journal(command.start().identity());
+      journal_->recover(command.start());
+      start_ = std::make_unique<vm::Command>(command);
+    }
+    if (!start_) handover_.on_command(command);
   });
 }
 
 // The handover ignores these, but a sound agent never sends them.
 void Process::check_use(const vm::Command& command) const {
-  if (guest_ && (command.has_start() || command.has_receive())) {
+  if (journal_ && (command.has_start() || command.has_receive())) {
     misuse("a process that already holds a VM was given another");
   }
   if (sender_ && command.attempt() != 0 && attempt().is(command.attempt()) && is_for_a_destination(command)) {
@@ -73,10 +81,7 @@ void Process::on_agent_lost() {
 }
 
 void Process::on_agent_found() {
-  take_step([this] {
-    handover_.on_new_agent();
-    if (sender_) append();
-  });
+  take_step([this] { handover_.on_new_agent(); });
 }
 
 void Process::hang_device(uint64_t which) {
@@ -134,20 +139,22 @@ hypervisor::DirtyLog& Process::dirty_log() {
 }
 
 std::string Process::boot(const vm::Start& start, Bytes /*promised*/) {
-  build(start.spec(), start.epoch(), start.identity());
-  if (!machine().replay(start.journal())) {
+  build(start.spec());
+  if (!machine().replay(*std::exchange(recovered_, std::nullopt))) {
     misuse("it was started with a journal that has a gap");
     throw std::runtime_error("its journal has a gap");
   }
-  const char* from = start.first_boot() ? "boot" : host_.has_checkpoint(name_) ? "checkpoint" : "replay";
+  const bool is_new = start.first_boot() && inputs() == 0;
+  const char* from = is_new ? "boot" : host_.has_checkpoint(name_) ? "checkpoint" : "replay";
   run(from);
-  // Reads are now answered from all that the journal holds, even if its writers never heard so.
-  observer().on_confirmed(name_, machine().durable());
+  // As if a client read at once all that the journal holds, even if its writers never heard so.
+  if (inputs() > 0) journal_->ask();
   return from;
 }
 
 Receiver& Process::receive(uint64_t attempt, const vm::Receive& receive, Bytes /*promised*/) {
-  build(receive.spec(), receive.epoch(), receive.identity());
+  build(receive.spec());
+  open_journal(receive.identity());
   receiver_ = std::make_unique<Receiver>(*guest_, AttemptNumber{attempt});
   return *receiver_;
 }
@@ -159,39 +166,18 @@ void Process::arrive(uint64_t /*attempt*/) {
   observer().on_input(name_, snapshot());
 }
 
-void Process::build(const v1::VmSpec& spec, uint64_t epoch, const vm::Identity& identity) {
+void Process::build(const v1::VmSpec& spec) {
   const Options& options = host_.environment().options;
   if (options.out_of_memory && options.out_of_memory(name_)) {
     throw std::runtime_error("cannot allocate " + to_string(hypervisor::state_size(spec)) +
                              "; free some memory on this host");
   }
   guest_.emplace(host_.environment(), name_, spec);
-  epoch_ = epoch;
-  vm_id_ = identity.vm_id();
 }
 
 void Process::run(std::string_view from) {
-  sender_.emplace(*guest_, [this] { after_input(); });
+  sender_.emplace(*guest_, *journal_, [this] { after_input(); });
   guest_->run(from);
-}
-
-std::optional<journal::Entry> Process::journal_snapshot() {
-  journal::Entry entry = machine().unappended();
-  entry.set_compacts(true);
-  return entry;
-}
-
-void Process::on_appended(const journal::Appended& appended) {
-  if (appended.epoch() != epoch_ || !appended.owner()) return;
-  if (appended.may_have_shrunk() && appended.length() < machine().durable()) {
-    machine().set_durable(appended.length());
-    return append();
-  }
-  if (appended.length() <= machine().durable()) return;
-  if (appended.length() > inputs()) return misuse("its journal holds inputs that it never had");
-  machine().set_durable(appended.length());
-  observer().on_confirmed(name_, appended.length());
-  append();
 }
 
 void Process::on_checkpoint(Bytes allowance) {
@@ -207,18 +193,35 @@ void Process::on_checkpoint(Bytes allowance) {
 
 void Process::after_input() {
   observer().on_input(name_, snapshot());
-  if (repeat_append_at_ == kNever) append();
+  journal_->ask();
+  advance_journal();
 }
 
-void Process::append() {
-  repeat_append_at_ = kNever;
-  if (machine().all_durable()) return;
-  vm::Event request;
-  request.mutable_append()->set_epoch(epoch_);
-  *request.mutable_append()->mutable_entry() = machine().unappended();
-  handover_.tell(0, std::move(request));
-  repeat_append_at_ = now() + kRepeatAppendEvery;
-  wake_at(repeat_append_at_);
+void Process::open_journal(const vm::Identity& identity) {
+  vm_id_ = identity.vm_id();
+  const auto make_entry = [this](std::optional<uint64_t> from) { return machine().journal_entry(from); };
+  journal_.emplace(journal::Paths{name_, vm_id_, identity.journal()}, make_entry, kJournalPart);
+}
+
+void Process::advance_journal() {
+  if (journal_->durable() > confirmed_) {
+    confirmed_ = journal_->durable();
+    observer().on_confirmed(name_, confirmed_);
+  }
+  if (std::optional<journal::Call> call = journal_->take_call(now())) call_storage(std::move(*call));
+  wake_at(journal_->next_call_at());
+}
+
+void Process::call_storage(journal::Call call) {
+  auto done = [process = weak_from_this()](storage::Result result) {
+    const auto self = process.lock();
+    if (self) self->take_step([&] { self->journal_->on_result(std::move(result), self->now()); });
+  };
+  const Options& options = host_.environment().options;
+  if (options.use_storage) return options.use_storage(std::move(call), std::move(done));
+  using enum storage::Result::Status;
+  const bool reads = call.kind == journal::Call::Kind::kRead || call.kind == journal::Call::Kind::kReadNewest;
+  host_.environment().scheduler.at(now() + options.storage_delay, [done, reads] { done({reads ? kAbsent : kOk}); });
 }
 
 void Process::wake_at(Time time) {
@@ -232,9 +235,7 @@ void Process::wake_at(Time time) {
 
 void Process::on_wake() {
   wake_at_ = kNever;
-  take_step([this] {
-    if (now() >= repeat_append_at_) append();
-  });
+  take_step([] {});
 }
 
 }  // namespace baton::model

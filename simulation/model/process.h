@@ -61,8 +61,8 @@ class Process final : public std::enable_shared_from_this<Process>, private hand
   bool starting() const override { return guest_ && guest_->running() && guest_->changing_mode(); }
   Sender& sender() override { return *sender_; }
   const v1::VmSpec& spec() const override { return guest_->machine().spec(); }
-  std::optional<journal::Entry> journal_snapshot() override;
-  void on_appended(const journal::Appended& appended) override;
+  std::string describe_arrival() override { return journal_->arrive(); }
+  void on_claimed(const vm::Claimed& claimed) override { journal_->on_claimed(claimed); }
   void on_checkpoint(Bytes allowance) override;
 
   // Does that unless the process is dead, and then all that follows from it. An exception ends the process.
@@ -71,11 +71,13 @@ class Process final : public std::enable_shared_from_this<Process>, private hand
   void make_progress();
   void fail(const std::exception& error);
   void check_use(const vm::Command& command) const;
-  void build(const v1::VmSpec& spec, uint64_t epoch, const vm::Identity& identity);
+  void build(const v1::VmSpec& spec);
   void run(std::string_view from);
   bool may_regrow() const { return handover_.source() && handover_.source()->devices_may_regrow(); }
   void after_input();
-  void append();
+  void open_journal(const vm::Identity& identity);
+  void advance_journal();
+  void call_storage(journal::Call call);
   void wake_at(Time time);
   void on_wake();
   void misuse(std::string_view what) const { observer().on_misuse(name_, what); }
@@ -86,14 +88,17 @@ class Process final : public std::enable_shared_from_this<Process>, private hand
   VmName name_;
   bool dead_ = false;
   uint64_t vm_id_ = 0;
-  uint64_t epoch_ = 0;
   std::optional<Guest> guest_;
+  std::optional<journal::Journal> journal_;
+  // A start waits here until the journal has been read.
+  std::unique_ptr<vm::Command> start_;
+  std::optional<journal::Entries> recovered_;
+  // How many inputs the observer has heard are durable.
+  uint64_t confirmed_ = 0;
   std::unique_ptr<Receiver> receiver_;
   std::optional<Sender> sender_;
   handover::Handover handover_{*this};
   Bytes checkpoint_written_;
-  // Set while an append is outstanding.
-  Time repeat_append_at_ = kNever;
   Time wake_at_ = kNever;
 };
 

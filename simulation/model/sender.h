@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "hypervisor/handover/backend.h"
+#include "simulation/journal/journal.h"
 #include "simulation/model/guest.h"
 #include "simulation/model/outgoing.h"
 #include "simulation/model/schedule.h"
@@ -13,7 +14,8 @@ namespace baton::model {
 class Sender final : public handover::Sender {
  public:
   // It calls `on_input` after each regrowth or shrink.
-  Sender(Guest& guest, std::function<void()> on_input) : guest_(guest), on_input_(std::move(on_input)) {}
+  Sender(Guest& guest, const journal::Journal& journal, std::function<void()> on_input)
+      : guest_(guest), journal_(journal), on_input_(std::move(on_input)) {}
 
   // Has the devices carry out what they were asked, unless one hangs.
   void work();
@@ -24,6 +26,7 @@ class Sender final : public handover::Sender {
 
   bool busy() const override { return !asked_.empty() || guest_.changing_mode(); }
   std::vector<uint32_t> hung() const override { return guest_.hung(); }
+  std::string trouble() const override { return journal_.doubt(); }
   vm::Devices take_statuses() override { return std::exchange(statuses_, {}); }
   Duration time_to_reach() const override { return model::time_to_reach(guest_.machine().spec()); }
   Duration time_to_resume() const override { return model::time_to_resume(guest_.machine().spec()); }
@@ -49,6 +52,7 @@ class Sender final : public handover::Sender {
   vm::DeviceStatus& report(uint32_t device);
 
   Guest& guest_;
+  const journal::Journal& journal_;
   std::function<void()> on_input_;
   AttemptNumber attempt_;
   std::unique_ptr<Schedule> schedule_;

@@ -1,4 +1,4 @@
-// Appends events to a history file (docs/records.md), for checkers outside the service.
+// Appends events to a history file (workloads/README.md), for checkers outside the service.
 #pragma once
 
 #include <initializer_list>

@@ -1,4 +1,4 @@
-// A whole controller, with no I/O, no clock and no thread of its own. docs/control.md explains its parts.
+// A whole controller, with no I/O, no clock and no thread of its own. src/control/README.md explains its parts.
 #pragma once
 
 #include <map>

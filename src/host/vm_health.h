@@ -1,4 +1,5 @@
-// What an operator should know of a VM that runs all the same: a device that hangs, or a guest that keeps crashing.
+// What an operator should know of a VM that runs all the same: a device that hangs, a storage that fails, or a guest
+// that keeps crashing.
 #pragma once
 
 #include <string>
@@ -21,6 +22,7 @@ class VmHealth {
 
  private:
   std::vector<uint32_t> hung_devices_;
+  std::string storage_trouble_;
   // The recent ones, oldest first.
   std::vector<Time> crashes_;
 };

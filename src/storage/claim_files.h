@@ -8,12 +8,9 @@
 
 #include "base/ids.h"
 #include "baton/claims.pb.h"
+#include "storage/paths.h"
 
 namespace baton::storage {
-
-inline std::string claims_folder(const VmName& vm) {
-  return "vms/" + vm.value;
-}
 
 inline std::string runs_folder(const std::string& host) {
   return "hosts/" + host;
@@ -24,8 +21,8 @@ inline std::string end_file(const VmName& vm, const claims::Holder& holder) {
   return fmt::format("{}/ended-{}-{}", claims_folder(vm), holder.host(), holder.token());
 }
 
-inline std::string numbered(const std::string& folder, uint64_t number) {
-  return fmt::format("{}/{}", folder, number);
+inline bool writes_no_claims(const claims::Holder& holder) {
+  return holder.token() == 0;
 }
 
 inline std::string to_text(const google::protobuf::Message& message) {

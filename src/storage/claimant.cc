@@ -9,9 +9,7 @@ namespace {
 using claims::Holder;
 using Status = Result::Status;
 
-// A healthy network filesystem takes some tens of milliseconds for a claim.
-constexpr Duration kSlowAfter = 5s;
-// For kArrive. A small VM, which a second read would slow, has moved by then.
+// For kArrive, and in a dispute. A small VM, which a second read would slow, has moved by then.
 constexpr Duration kReadAgainAfter = 1s;
 
 bool is_same_copy(const Holder& one, const Holder& other) {
@@ -21,10 +19,6 @@ bool is_same_copy(const Holder& one, const Holder& other) {
 
 bool is_same_holder(const Holder& one, const Holder& other) {
   return is_same_copy(one, other) && one.token() == other.token();
-}
-
-bool writes_no_claims(const Holder& holder) {
-  return holder.token() == 0;
 }
 
 }  // namespace
@@ -62,8 +56,23 @@ void Claimant::on_process_ended() {
     dropped_ = true;
   }
   process_.reset();
-  announced_ = false;
+  arrival_.clear();
+  announced_ = disputed_ = false;
   start_over();
+}
+
+void Claimant::set_disputed(bool disputed) {
+  if (std::exchange(disputed_, disputed) || !disputed) return;
+  current_ = false;
+  start_over();
+}
+
+// Only the records speak for a host that writes no claims.
+std::optional<bool> Claimant::is_upheld() const {
+  if (!current_ || unconfirmed_) return std::nullopt;
+  const auto& holders = newest_.holders();
+  return std::ranges::any_of(holders, [&](const Holder& each) { return is_same_copy(each, *process_); }) &&
+         std::ranges::none_of(holders, writes_no_claims);
 }
 
 void Claimant::start_over() {
@@ -83,6 +92,10 @@ bool Claimant::shares_with(const Holder& destination) const {
   return holds() && newest_.holders_size() == 2 && is_same_holder(newest_.holders(1), destination) && !unconfirmed_;
 }
 
+uint64_t Claimant::own_number() const {
+  return holds() && is_same_holder(newest_.holders(0), *process_) ? number_ : 0;
+}
+
 bool Claimant::settled() const {
   if (has_calls_left() || awaits_registry()) return false;
   return need_ == Need::kNothing || holds_alone() || obstacle_.has_claimed_by();
@@ -98,6 +111,7 @@ bool Claimant::is_cut_off(Time now, Duration at_least) const {
 }
 
 bool Claimant::is_met() const {
+  if (disputed_ && !current_) return false;
   if (!process_ || need_ == Need::kNothing) return true;
   if (need_ == Need::kReceive) return announced_;
   if (need_ == Need::kArrive) return current_;
@@ -124,8 +138,9 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
     start_over();
   }
   read_at_ = std::min(read_at_, now);
-  const Time read_again = need_ == Need::kArrive ? read_at_ + kReadAgainAfter : kNever;
+  const Time read_again = need_ == Need::kArrive || disputed_ ? read_at_ + kReadAgainAfter : kNever;
   if (need_ == Need::kArrive) current_ = now < read_again;
+  if (disputed_ && now >= read_again) current_ = false;
   if (current_) list_own_ends();
   if (current_ && process_ && need_ == Need::kReceive) {
     registry_.sign(*process_);
@@ -142,7 +157,7 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
   slow_at_ = std::min(slow_at_, now + kSlowAfter);
   if (!registry_.error().empty()) obstacle_ = storage_obstacle(registry_.error());
   if (now >= slow_at_ && obstacle_.why().empty()) {
-    obstacle_ = storage_obstacle(fmt::format("it does not answer host {}", registry_.host().value));
+    obstacle_ = registry_.silence();
   }
   // No event marks the time at which is_cut_off becomes true.
   const Time look_again = now < slow_at_ ? slow_at_ : now + 1s;
@@ -215,6 +230,11 @@ void Claimant::try_to_claim() {
   registry_.sign(*process_);
   *unconfirmed_.emplace().add_holders() = *process_;
   if (need_ == Need::kShare) *unconfirmed_->add_holders() = successor_;
+  const bool continues = newest_.same_vm_since() != 0 && holders[0].vm_id() == process_->vm_id();
+  unconfirmed_->set_same_vm_since(continues ? newest_.same_vm_since() : number_ + 1);
+  // In any later claim, or after another copy has had the VM, the arrival would hide what has been written since.
+  const bool takes_over = holders.empty() || (has_grant && !is_process(holders[0]));
+  if (takes_over) unconfirmed_->set_arrival(arrival_);
   write_claim();
 }
 

@@ -36,22 +36,33 @@ class Claimant {
 
   // The host has a process of the VM, or is about to. `process` has the fields that the process remembers.
   void on_process(claims::Holder process);
+  // vm.Standing.arrival. It goes into the claim that takes the VM over from a source, and into no other.
+  void set_arrival(std::string arrival) { arrival_ = std::move(arrival); }
   // The process has exited, or will never be launched. That may be an adopted one that never said what it was.
   void on_process_ended();
+  // While a record says that the VM has moved on from the process, it keeps reading the newest claim.
+  void set_disputed(bool disputed);
   // Works toward `need`. Call after any event, and at the time that it returns. `successor` is the process that the VM
   // is about to be given to, for kShare, or was given to, for kResume.
   Time advance(Time now, Need need, const claims::Holder& successor);
 
+  Registry& registry() const { return registry_; }
+  const VmName& vm() const { return vm_; }
   bool registered() const { return registry_.registered(); }
   bool knows_process() const { return process_.has_value(); }
   // The newest claim names the process, as far as this host knows: with or without another; alone; with that one.
   bool holds() const { return process_ && names(*process_); }
   bool holds_alone() const { return holds() && newest_.holders_size() == 1 && !unconfirmed_; }
   bool shares_with(const claims::Holder& destination) const;
+  // The number of that claim, if it names the process alone or as the source; otherwise 0.
+  uint64_t own_number() const;
+  bool holds_arrival() const { return !newest_.arrival().empty(); }
   // Null until kReceive is met.
   const claims::Holder* receiver() const { return announced_ ? &*process_ : nullptr; }
   Need need() const { return need_; }
   bool has_heard_lately(Time now) const;
+  // In a dispute: whether a fresh read has upheld the process or left it out. Absent until one has.
+  std::optional<bool> is_upheld() const;
   // kResume cannot be met: the successor has run the VM and ended, so this copy's state is out of date.
   bool is_stale() const { return stale_; }
   // No later start will have to wait for this host because of a process or an attempt that is over.
@@ -85,6 +96,7 @@ class Claimant {
   Registry& registry_;
   VmName vm_;
   std::optional<claims::Holder> process_;
+  std::string arrival_;
   Need need_ = Need::kNothing;
   claims::Holder successor_;
   // Rises with each change of those three, so that the answer to an earlier question is not taken for the present one.
@@ -92,6 +104,7 @@ class Claimant {
   // A source has been told to name the process, and its claim may yet appear.
   bool announced_ = false;
   bool stale_ = false;
+  bool disputed_ = false;
   // The process may be named by an earlier run's token; and one that was has ended, which the registry has to say.
   bool adopted_;
   bool dropped_ = false;

@@ -17,6 +17,8 @@ class MemoryStorage : public Storage {
   void create(std::string path, std::string content, Done done) override;
   void read(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
+  void truncate(std::string path, uint64_t size, Done done) override;
+  void remove_folder(std::string folder, Done done) override;
 
  protected:
   // Takes effect when it is called. It needs only the files, and so may outlive this object.

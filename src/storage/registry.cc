@@ -157,6 +157,10 @@ void Registry::finish_update(std::string error) {
   listener_.on_registry_news();
 }
 
+cluster::ClaimObstacle Registry::silence() const {
+  return storage_obstacle("it does not answer host " + host_.value);
+}
+
 uint64_t Registry::new_token() {
   if (++last_token_ == 0) ++last_token_;
   return last_token_;

@@ -49,6 +49,8 @@ class Registry {
   bool is_up_to_date() const { return registered_ && !out_of_date_ && !updating_; }
   // Why the last try to write that failed; empty if it did not.
   const std::string& error() const { return error_; }
+  // For a call that has taken too long.
+  cluster::ClaimObstacle silence() const;
 
   uint64_t new_token();
   // Fills in this host and run. It must be registered.

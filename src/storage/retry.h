@@ -8,6 +8,9 @@
 
 namespace baton::storage {
 
+// A healthy network filesystem takes some tens of milliseconds for a claim.
+inline constexpr Duration kSlowAfter = 5s;
+
 class Retry {
  public:
   void on_failure() { failed_ = true; }

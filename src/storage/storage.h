@@ -1,4 +1,4 @@
-// What an agent needs of the storage that all hosts share: small files that are created once and never change.
+// What an agent needs of the storage that all hosts share: small files, each of which is created once, and whole.
 #pragma once
 
 #include <cstdint>
@@ -45,6 +45,9 @@ class Storage {
   // exists, unless that is 0, so a search may begin there. A folder that is missing or has no such file gives kAbsent.
   // If `known` is 0 it also fails where this host could not create a file, since a host takes a VM on after that read.
   virtual void read_newest(std::string folder, uint64_t known, Done done) = 0;
+  // These erase a guest's data. The file must exist, and be no shorter; the folder need not exist.
+  virtual void truncate(std::string path, uint64_t size, Done done) = 0;
+  virtual void remove_folder(std::string folder, Done done) = 0;
 };
 
 }  // namespace baton::storage

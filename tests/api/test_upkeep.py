@@ -38,7 +38,7 @@ def test_a_restarted_agent_adopts_its_vms_and_can_move_them(cluster):
     run = int(cluster.json("host", "show", "host-0")["run"])
 
     cluster.restart("host-0")
-    cluster.run("vm", "write", "web", 2, 22, "--timeout", "2m")
+    cluster.managed_write("host-0", "web", 2, 22)
     assert int(cluster.json("host", "show", "host-0")["run"]) > run
     assert (cluster.vm_processes(), cluster.json("vm", "show", "web")["epoch"]) == (processes, epoch)
 

@@ -83,7 +83,7 @@ FORGERIES = {
         WRITE + [at(2, "word", id=5, key="k"), change(2, "RecoverVms"), guest(3, "write 1 8", "ok")],
         [guest(4, "read 0", "ok 0")],
     ),
-    "a recovery goes back further than the backup": (
+    "a recovery loses a write from after the backup": (
         rules.slots_are_linearizable,
         WRITE
         + RESTORE
@@ -92,9 +92,14 @@ FORGERIES = {
             at(48, "word", id=5, key="k"),
             change(48, "RecoverVms"),
             guest(49, "write 1 8", "ok"),
-            guest(50, "read 2", "ok 0"),
+            guest(50, "read 0", "ok 7"),
         ],
-        [guest(51, "read 0", "ok 0")],
+        [guest(51, "read 2", "ok 0")],
+    ),
+    "guests wait for the store": (
+        rules.guests_need_no_control_plane,
+        [{**guest(2, "write 0 7", ""), "id": id} for id in range(8)],
+        [{**at(1, "blackout", nodes=["store-0", "store-1", "store-2"]), "t1": 5}],
     ),
     "a digest changes": (
         rules.state_is_identical,

@@ -60,8 +60,8 @@ def test_a_migration_that_fails_after_a_long_pause_counts_as_over_budget_and_sho
             eventually(lambda: cluster.json("host", "show", "host-1")["state"] == "UNREACHABLE", "it to be missed")
             cluster.crash("host-1")
     cluster.fence("host-1")
-    *_, ended = cluster.run("--json", "migration", "watch", "web", status=1).stdout.splitlines()
-    assert int(json.loads(ended)["tally"]["pause_us"]) > 2_000_000
+    *_, ended = map(json.loads, cluster.run("--json", "migration", "watch", "web", status=1).stdout.splitlines())
+    assert int(ended["tally"]["pause_us"]) > 2_000_000
 
     def metrics():
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -173,5 +173,5 @@ def test_backing_up_and_restoring(cluster, tmp_path):
 
     assert cluster.host_of("web") == "host-1" and remembers(cluster)
     assert cluster.run("vm", "read", "dead", 1, "--timeout", "2m").stdout == "33\n"
-    cluster.run("vm", "write", "newer", 1, 1)
+    cluster.managed_write("host-2", "newer", 1, 1)
     assert cluster.vm_processes("host-1") | cluster.vm_processes("host-2") == survivors

@@ -1,5 +1,5 @@
 // Which agents a controller of version 0.9.1 serves.
-#include "control/requests/agent_version.h"
+#include "control/state/agent_version.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -359,6 +359,25 @@ TEST_F(MigrationTest, OnlyTheOwnersEpochAppendsAndRecoveryReadsTheJournal) {
   EXPECT_EQ(append("a", epoch, "from: 10 to: 11 content: 'old epoch'"), Answer(false, 10));
 }
 
+TEST_F(MigrationTest, AnOlderAgentStartsNoVmWhoseJournalIsOnTheStorageAndAnotherHostIsTried) {
+  const auto upgrade = [this](const std::string& name) {
+    host(name).spec.set_version("0.3.0");
+    host(name).restart();
+    wait(1s);
+  };
+  upgrade("a");
+  host("a").change("vm", Change::RECOVER);
+  wait(1s);
+  upgrade("c");
+  add_vm("other", "c");
+  host("a").go_silent();
+  fence("a");
+  wait(10s);
+  EXPECT_THAT(call(&Api::get_host, named("b"))->last_failure(), HasSubstr("upgrade it"));
+  EXPECT_EQ(record("vm").owner(), "c");
+  EXPECT_NE(record("vm").epoch_run(), 0);
+}
+
 TEST_F(Rig, TheFleetsLimitKeepsMigrationsQueuedWithoutSpendingTheirDeadline) {
   start_controller({.fleet_limit = 1});
   add_host("a");

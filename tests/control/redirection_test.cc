@@ -31,12 +31,14 @@ class RedirectionTest : public DrainTest {
     uint64_t source_once_sent = 0;
     // Host b sends whatever the source sends less than it once did.
     bool neighbour_takes_the_rest = false;
+    cluster::Traffic::Limit limit = cluster::Traffic::IDLE;
   };
   void keep_reporting(const Traffic& traffic) {
     const Bytes sent = traffic.sent_of_each;
     report_backlog("a",
                    fmt::format("attempts: 20 unsent_attempts: 20 unsent_bytes: {}", ((64_MiB - sent) * 20).count()));
     cluster::Traffic& report = host("a").traffic.emplace();
+    report.set_limit(traffic.limit);
     for (size_t beat = 0; beat < 80; ++beat) {
       const uint64_t to_n1 = traffic.to_n1[beat / 4 % traffic.to_n1.size()];
       const uint64_t sending = beat < 20 ? traffic.source_once_sent : traffic.to_n0 + to_n1;
@@ -83,6 +85,16 @@ TEST_F(RedirectionTest, TheyLeaveAHostThatIsHalfAsFastIfItsSourceHasShownThatItC
 TEST_F(RedirectionTest, TheyStayWithAHostThatGetsHalfAsMuchFromASourceThatHasNoMoreToGive) {
   keep_reporting({.to_n0 = 2 * kSlow, .source_once_sent = 3 * kSlow});
   EXPECT_EQ(open_to("n1"), 10);
+}
+
+TEST_F(RedirectionTest, TheyStayWithAHostThatGetsAThirdAsMuchFromSuchASource) {
+  keep_reporting({.to_n0 = 3 * kSlow, .source_once_sent = 4 * kSlow});
+  EXPECT_EQ(open_to("n1"), 10);
+}
+
+TEST_F(RedirectionTest, ButTheyLeaveItIfTheSourceSaysThatItsLinkHasRoom) {
+  keep_reporting({.to_n0 = 3 * kSlow, .source_once_sent = 4 * kSlow, .limit = cluster::Traffic::DESTINATIONS});
+  EXPECT_LT(open_to("n1"), 10);
 }
 
 TEST_F(RedirectionTest, TheyStayWithAHostWhoseRateComesAndGoesAsBehindAFullUplink) {

@@ -86,23 +86,6 @@ TEST_F(VotersWithNoPositionTest, DoNotCountIfAnEarlierAgentMayHaveHadOne) {
   EXPECT_GT(hosts_awaited(/*agents_restarted=*/true), 0);
 }
 
-TEST_F(Rig, InAPairTheSyncOfTheDestinationIsEnoughButNotThatOfTheSource) {
-  start_controller();
-  for (const char* name : {"a", "b"}) add_host(name);
-  add_vm("vm", "a");
-  wait(1s);
-  host("a").syncs = false;
-  for (const char* source : {"a", "b"}) {
-    migrate("vm");
-    wait(1s);
-    arm("vm");
-    wait(1s);
-    ASSERT_EQ(record("vm").attempt().state(), cluster::Attempt::ARMED);
-    EXPECT_EQ(host(source).views["vm"].pause_held(), source == std::string("b"));
-    complete("vm");
-  }
-}
-
 class RestoreTest : public Rig {
  protected:
   void SetUp() override {
@@ -210,14 +193,9 @@ TEST_F(RestoreTest, ANameIsGivenOutInANewTimelineOnlyOnceAMajorityHaveAttachedOr
   EXPECT_TRUE(create().ok());
 }
 
-TEST_F(RestoreTest, ANewVmStartsOnlyOnceAMajorityHaveSyncedItsName) {
-  for (const char* name : {"b", "c"}) host(name).syncs = false;
-  ASSERT_TRUE(create().ok());
-  wait(1s);
-  EXPECT_EQ(record("new").epoch_run(), 0);
-
-  host("b").syncs = true;
-  host("b").on_lost();
+TEST_F(RestoreTest, ANewVmStartsWhileMostVotersAreAway) {
+  for (const char* name : {"b", "c"}) host(name).go_silent();
+  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' host: 'a' spec { memory_bytes: 4096 }").ok());
   wait(1s);
   EXPECT_NE(record("new").epoch_run(), 0);
 }
@@ -327,22 +305,6 @@ TEST_F(ArmedAttemptTest, AVmThatRanOnThroughItsRefusalDoesNotKeepHostsWithNoPosi
   EXPECT_EQ(cluster().hosts_awaited(), 0);
 }
 
-TEST_F(ArmedAttemptTest, ItsSourceMayPauseOnlyOnceAMajorityHaveSyncedTheArming) {
-  for (const char* name : {"c", "d", "e"}) host(name).syncs = false;
-  arm_toward_b();
-  EXPECT_EQ(cluster().hosts_awaited(), 0);
-  wait(1s);
-  ASSERT_EQ(host("a").views["vm"].record().attempt().state(), cluster::Attempt::ARMED);
-  EXPECT_TRUE(host("a").views["vm"].pause_held());
-  EXPECT_EQ(cluster().hosts_awaited(), 1);
-
-  host("c").syncs = true;
-  host("c").on_lost();
-  wait(1s);
-  EXPECT_FALSE(host("a").views["vm"].pause_held());
-  EXPECT_EQ(cluster().hosts_awaited(), 0);
-}
-
 TEST_F(ArmedAttemptTest, OneThatWasOpenedInThisTimelineNeedsNoMajority) {
   lose_majority();
   arm_toward_b();
@@ -400,44 +362,23 @@ TEST_F(RestoreTest, AHostThatHasLostItsPositionHasNoVoteUntilTheOthersHaveVoted)
   EXPECT_TRUE(recovers());
 }
 
-TEST_F(RestoreTest, AFencedHostsVmStartsOnlyOnceAMajorityHaveSyncedItsMove) {
-  host("a").go_silent();
-  host("c").syncs = false;
-  fence("a");
+TEST_F(RestoreTest, AFencedHostsVmStartsOnTheOnlyVoterThatIsLeft) {
+  for (const char* name : {"a", "b"}) host(name).go_silent();
+  for (const char* name : {"b", "a"}) fence(name);
   wait(1s);
-  ASSERT_NE(record("vm").owner(), "a");
-  EXPECT_FALSE(recovers());
-  EXPECT_EQ(cluster().hosts_awaited(), 1);
-
-  host("c").syncs = true;
-  host("c").on_lost();
-  wait(1s);
+  EXPECT_EQ(record("vm").owner(), "c");
   EXPECT_NE(record("vm").epoch_run(), 0);
-}
-
-TEST_F(RestoreTest, AVmThatItsHostCannotStartStartsElsewhereOnlyOnceAMajorityHaveSyncedItsMove) {
-  for (const char* name : {"a", "c"}) host(name).syncs = false;
-  host("a").change("vm", cluster::Change::START_FAILED);
-  wait(1s);
-  ASSERT_NE(record("vm").owner(), "a");
-  EXPECT_FALSE(recovers());
-
-  host("a").syncs = true;
-  host("a").on_lost();
-  wait(1s);
-  EXPECT_NE(record("vm").epoch_run(), 0);
+  EXPECT_EQ(cluster().hosts_awaited(), 0);
 }
 
 TEST_F(RestoreTest, FencesTakeNoVoteAwayUntilAFencedHostIsRemoved) {
   for (const char* name : {"a", "b"}) host(name).go_silent();
   for (const char* name : {"b", "a"}) fence(name);
-  wait(1s);
-  ASSERT_EQ(record("vm").owner(), "c");
-  EXPECT_FALSE(recovers());
-  EXPECT_THAT(cluster().advice(), HasSubstr("a majority of these hosts: a, b, c"));
+  wait(5s);
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "b", "c"));
   for (const char* name : {"a", "b"}) ASSERT_TRUE(remove(name).ok());
   wait(1s);
-  EXPECT_NE(record("vm").epoch_run(), 0);
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("c"));
 }
 
 TEST_F(RestoreTest, AnOddNumberOfHostsVoteAndACordonedOneIsTheFirstToBeLeftOut) {
@@ -449,19 +390,18 @@ TEST_F(RestoreTest, AnOddNumberOfHostsVoteAndACordonedOneIsTheFirstToBeLeftOut) 
   EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "c", "d"));
 }
 
-TEST_F(RestoreTest, AVoterIsAWitnessOnlyOnceItHasSynced) {
+TEST_F(RestoreTest, VotersHandOverOnlyOnceMostOfThemHaveSynced) {
   for (const char* name : {"a", "b"}) {
     host(name).syncs = false;
     host(name).on_lost();
   }
-  wait(1s);
-  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' host: 'c' spec { memory_bytes: 4096 }").ok());
+  for (const char* name : {"d", "e"}) add_host(name);
   wait(2s);
-  EXPECT_EQ(record("new").epoch_run(), 0);
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "b", "c"));
   host("a").syncs = true;
   host("a").on_lost();
   wait(2s);
-  EXPECT_NE(record("new").epoch_run(), 0);
+  EXPECT_THAT(quorum().voters(), testing::Contains("d"));
 }
 
 TEST_F(RestoreTest, AVoterWhoseDiskHasFailedIsReplacedBeforeItsVoteIsNeededAndVotesAgainOnceRepaired) {
@@ -477,14 +417,15 @@ TEST_F(RestoreTest, AVoterWhoseDiskHasFailedIsReplacedBeforeItsVoteIsNeededAndVo
   EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "b", "c"));
 }
 
-TEST_F(RestoreTest, AVmThatWaitsForAVoterWhichIsUpSaysWhichAndWhy) {
-  for (const char* name : {"b", "c"}) host(name).sends_reports = false;
-  host("a").go_silent();
-  host("c").syncs = false;
+TEST_F(RestoreTest, AVmThatWaitsForVotersSaysWhichAndWhy) {
+  host("b").sends_reports = false;
+  for (const char* name : {"a", "c"}) host(name).go_silent();
+  restart_controller();
+  wait(10s);
   fence("a");
   wait(5s);
   for (const std::string& text : {vm().waiting_for(), cluster().advice()}) {
-    EXPECT_THAT(text, HasSubstr("a, b, c (a is fenced, c cannot sync its data directory)"));
+    EXPECT_THAT(text, HasSubstr("a, b, c (a is fenced, c is away)"));
   }
 }
 
@@ -762,8 +703,7 @@ TEST_F(RestoreTest, NobodyIsToldToEndAPausedCopyThatMayBeNewerThanTheJournal) {
   restore();
   before.set_lineage(before.lineage() + 1);
   list_copy("b", "given_up: true");
-  EXPECT_THAT(vm().waiting_for(),
-              AllOf(HasSubstr("vm adopt"), HasSubstr("--earlier-journal"), Not(HasSubstr("vm end"))));
+  EXPECT_THAT(vm().waiting_for(), AllOf(HasSubstr("vm adopt"), Not(HasSubstr("vm end"))));
 }
 
 TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfItWasGivenBeforeTheStoreWasReadButAFreshOneIsTaken) {
@@ -1147,13 +1087,12 @@ TEST_F(RestoreTest, ADrainFinishesOnlyOnceItsHostHasReportedOrIsFenced) {
   EXPECT_EQ(drain(of_c).state(), v1::Drain::FINISHED);
 }
 
-TEST_F(RestoreTest, AHostThatIsAttachedButHasNotReportedIsNotUpAndHoldsUpRecoveriesNamesAndPausedCopies) {
+TEST_F(RestoreTest, AHostThatIsAttachedButHasNotReportedIsNotUpAndHoldsUpNamesAndPausedCopies) {
   host("c").lists = false;
   restore();
   wait(5s);
   ASSERT_TRUE(host("c").attached);
   EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UNREACHABLE);
-  EXPECT_THAT(recover().message(), HasSubstr("they run: c."));
   EXPECT_THAT(create().message(), HasSubstr("they run: c."));
   EXPECT_TRUE(call(&Api::create_vm, "name: 'fresh' spec { memory_bytes: 4096 } name_is_new: true").ok());
   EXPECT_THAT(remove("c").message(), HasSubstr("has not said"));
@@ -1168,13 +1107,12 @@ TEST_F(RestoreTest, AHostThatIsAttachedButHasNotReportedIsNotUpAndHoldsUpRecover
   EXPECT_TRUE(adopt("b").ok());
 }
 
-TEST_F(RestoreTest, AFenceFromTheBackupFreesVmNamesButAllowsNoRecoveryAndAdmitsNoAgent) {
+TEST_F(RestoreTest, AFenceFromTheBackupFreesVmNamesButAdmitsNoAgent) {
   host("c").go_silent();
   fence("c");
   restore();
   wait(5s);
   EXPECT_TRUE(create().ok());
-  EXPECT_THAT(recover().message(), HasSubstr("they run: c."));
   host("c").restart();
   wait(3s);
   EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::FENCED);
@@ -1226,15 +1164,13 @@ TEST_F(RestoreTest, AnAdoptedVmIsNotMigratedWhileAnotherHostRunsIt) {
   EXPECT_TRUE(record("vm").has_attempt());
 }
 
-TEST_F(RestoreTest, AnAdoptedVmLeavesItsFencedHostOnlyOnceEveryHostHasReportedAndAnyRivalIsShutOut) {
+TEST_F(RestoreTest, AnAdoptedVmLeavesItsFencedHostOnlyOnceAnyRivalIsShutOut) {
   host("c").lists = false;
   restore();
   list_copy("a");
-  fence("a");
-  wait(5s);
-  EXPECT_THAT(vm().waiting_for(), HasSubstr("host c to say which VMs it runs"));
   host("c").lists = true;
   list_copy("c");
+  fence("a");
   wait(5s);
   EXPECT_EQ(record("vm").owner(), "a");
   EXPECT_THAT(vm().waiting_for(), HasSubstr("`baton vm adopt vm --on c`"));
@@ -1264,40 +1200,26 @@ TEST_F(RestoreTest, ALaterRunDoesNotStartAnAdoptedVmWhileAnotherHostRunsIt) {
   EXPECT_EQ(record("vm").adopted().host(), "c");
 }
 
-TEST_F(RestoreTest, AnAdoptedVmWaitsForEveryReportAfterItsHostWasWipedButNotAfterAReboot) {
-  host("c").lists = false;
+TEST_F(RestoreTest, AHostThatHasNotReportedKeepsNoOthersVmFromBeingRecovered) {
+  host("c").go_silent();
   restore();
-  list_copy("a");
-  host("a").copies.Clear();
-  reboot_owner();
-  EXPECT_TRUE(recovers());
-
-  host("a").position.Clear();
-  reboot_owner();
-  EXPECT_FALSE(recovers());
-  reboot_owner();
-  EXPECT_FALSE(recovers());
-  EXPECT_THAT(vm().waiting_for(), HasSubstr("host c to say which VMs it runs"));
-
-  host("c").lists = true;
-  host("c").list_copies();
+  ASSERT_TRUE(recover().ok());
   wait(1s);
-  EXPECT_TRUE(recovers());
+  EXPECT_GT(record("vm").epoch(), before.epoch());
 }
 
-TEST_F(RestoreTest, AnAdoptedVmWaitsForEveryReportWhenItsFencedHostReturns) {
-  host("c").lists = false;
+TEST_F(RestoreTest, AHostThatHasNotReportedKeepsNoAdoptedVmFromStartingAfterAWipeOrAFence) {
+  host("c").go_silent();
   restore();
   list_copy("a");
   host("a").copies.Clear();
-  fence("a");
+  host("a").position.Clear();
   reboot_owner();
-  wait(5s);
-  EXPECT_FALSE(recovers());
-  host("c").lists = true;
-  host("c").list_copies();
-  wait(1s);
   EXPECT_TRUE(recovers());
+  fence("a");
+  wait(1s);
+  EXPECT_EQ(record("vm").owner(), "b");
+  EXPECT_NE(record("vm").epoch_run(), 0);
 }
 
 TEST_F(RestoreTest, ACopyThatAHostListsOnlyAfterItsFirstReportKeepsNoVmFromMoving) {

@@ -135,6 +135,20 @@ TEST_F(RolloutTest, ANewVmGoesToAHostThatIsDone) {
   }
 }
 
+TEST_F(RolloutTest, VmsDoNotAllQueueForTheOneHostThatHasLessThanItsShare) {
+  for (const char* name : {"a", "b", "c", "d", "empty"}) add_host(name, {.rack = name, .slots = 16});
+  for (const char* name : {"a", "b"}) add_vms(2, name);
+  // That raises the mean to just under six VMs in sixteen.
+  add_host("full", {.slots = 4});
+  add_vms(4, "full");
+  for (const char* name : {"c", "d"}) add_vms(6, name);
+  call(&Api::start_rollout, "name: 'r' selector { hosts: ['a', 'b'] } limits { max_hosts: 2 }").value();
+  wait(2s);
+  std::map<std::string, int> arriving;
+  for (const cluster::VmRecord& vm : open_attempts()) ++arriving[vm.attempt().destination()];
+  EXPECT_EQ(arriving, (std::map<std::string, int>{{"c", 1}, {"d", 1}, {"empty", 2}}));
+}
+
 TEST_F(RolloutTest, ItHaltsAtItsNumberOfFailuresUntilItIsResumed) {
   add_fleet(8, 1, 0);
   start("max_hosts: 3 max_failures: 2");
@@ -268,6 +282,40 @@ TEST_F(RolloutTest, AHostWhoseVmFailsToMoveGivesUpItsPlaceUntilItIsResumed) {
   call(&Api::resume_rollout, named("r")).value();
   work();
   EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
+}
+
+TEST_F(RolloutTest, ItHaltsOnceMigrationsKeepFailingHoweverManyHostsWereDoneBefore) {
+  add_fleet(24, 1, 1);
+  start("max_hosts: 2");
+  while (maintained.size() < 10) work(1);
+  for (int round = 0; round < 60; ++round, wait(300ms)) {
+    for (const cluster::VmRecord& vm : open_attempts()) fail(vm.name(), v1::REASON_STALLED, /*retry=*/false);
+    if (const Taken taken = take(); !taken.host().empty()) report(taken).value();
+  }
+  EXPECT_EQ(shown().state(), v1::Rollout::HALTED);
+  EXPECT_THAT(shown().waiting_for(), HasSubstr("failed to move"));
+  // Three, and one that may have been under way.
+  EXPECT_THAT(shown().counts().blocked(), testing::AnyOf(3, 4));
+
+  call(&Api::resume_rollout, named("r")).value();
+  work();
+  EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
+}
+
+TEST_F(RolloutTest, StubbornVmsHereAndThereDoNotHaltIt) {
+  add_fleet(12, 1, 0);
+  // Their sizes set the order of the hosts.
+  for (uint64_t i = 0; i < 12; ++i)
+    add_vm(fmt::format("{}{}", i % 3 == 0 ? "stubborn" : "vm", i), fmt::format("h{}", i), vm_spec(1_MiB * (i + 1)));
+  start("max_hosts: 1");
+  for (int round = 0; round < 80; ++round, wait(300ms)) {
+    for (const cluster::VmRecord& vm : open_attempts())
+      vm.name().starts_with("vm") ? complete(vm.name()) : fail(vm.name(), v1::REASON_STALLED, /*retry=*/false);
+    if (const Taken taken = take(); !taken.host().empty()) report(taken).value();
+  }
+  EXPECT_EQ(shown().state(), v1::Rollout::RUNNING);
+  EXPECT_EQ(shown().counts().blocked(), 4);
+  EXPECT_EQ(shown().counts().done(), 8);
 }
 
 TEST_F(RolloutTest, ItBeginsWithTheEmptiestHost) {
@@ -412,6 +460,25 @@ TEST_F(RolloutTest, AfterARestoreItWaitsToBeResumed) {
   call(&Api::resume_rollout, named("r")).value();
   work();
   EXPECT_THAT(maintained, SizeIs(3));
+}
+
+TEST(RolloutInALargeFleet, PlacementHearsOfItsOwnHostsBeforeTheOthers) {
+  struct : Fleet::Listener {
+    void on_host_load(const Host& host) override { heard.insert(host.name); }
+    Names heard;
+  } listener;
+  Fleet fleet;
+  Revision revision = 0;
+  for (int i = 0; i < 2000; ++i) {
+    const auto host = parse<cluster::HostRecord>(fmt::format("spec {{ name: 'h{}' }} run: 1", i));
+    fleet.on_put({.key = keys::kHost + host.spec().name(), .value = host.SerializeAsString(), .revision = ++revision});
+  }
+  fleet.add_listener(listener);
+  const auto rollout = parse<cluster::RolloutRecord>("rollout { selector { hosts: ['h0', 'h999'] } }");
+  fleet.on_put({.key = keys::kRollout + "r", .value = rollout.SerializeAsString(), .revision = ++revision});
+  fleet.on_caught_up(revision);
+  EXPECT_THAT(listener.heard, testing::IsSupersetOf({"h0", "h999"}));
+  EXPECT_LT(listener.heard.size(), 2000);
 }
 
 TEST_F(Rig, AnOldRolloutIsForgottenWithItsSteps) {

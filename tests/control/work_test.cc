@@ -160,6 +160,10 @@ TEST(Work, DoesNotGrowWithTheFleet) {
          EXPECT_TRUE(fleet.call(&Api::cordon_hosts, both + " reason: 'test'").ok());
          EXPECT_EQ(fleet.call(&Api::list_hosts, fmt::format("selector {{ {} }}", old))->hosts_size(), 100);
        }},
+      {"a dry run",
+       [](SizedFleet& fleet) {
+         EXPECT_EQ(fleet.call(&Api::start_drain, "selector { hosts: 'b' } dry_run: true")->vms_total(), 1);
+       }},
       {"a drain", [](SizedFleet& fleet) { fleet.drain(fleet.start_drain("selector { hosts: 'x8' }")); }},
       {"a controller's death", [](SizedFleet& fleet) { fleet.other_than(fleet.planner()).kill(); }},
   };
@@ -171,6 +175,16 @@ TEST(Work, DoesNotGrowWithTheFleet) {
     EXPECT_LT(large.steps_of(work), few + (kLarge - kSmall) / 4) << name;
     EXPECT_GT(few, 0) << name;
   }
+}
+
+TEST(Work, OfListingALargeStoreIsCutIntoSlices) {
+  const std::string key = keys::kMirrored + store::kSlicesKey;
+  SizedFleet large{kLarge};
+  store::KeySample sample;
+  for (const auto& [name, entry] : large.store.entries()) sample.on_key(name, name.starts_with(keys::kMirrored));
+  EXPECT_NE(sample.slices(), "");
+  EXPECT_EQ(large.store.entries().at(key).value, sample.slices());
+  EXPECT_FALSE(SizedFleet{kHostsInRack}.store.entries().contains(key));
 }
 
 TEST(Work, OfARolloutsHostDoesNotGrowWithTheFleet) {
@@ -195,12 +209,18 @@ class SizedWindow : public Rig {
  public:
   static constexpr int kHosts = 400;
 
-  explicit SizedWindow(int window) {
+  // With `backlog`, those that wait also have a VM that has no destination yet.
+  SizedWindow(int window, bool backlog) {
     start_controllers(2);
     for (int i = 0; i < kHosts; ++i) add_host(name_of(i), {.rack = name_of(i), .labels = {{"old", "yes"}}});
-    for (int i = 0; i < kHosts / 4; ++i) add_host("spare-" + name_of(i));
+    for (int i = 0; i < (backlog ? kHosts : kHosts / 4); ++i) add_host("spare-" + name_of(i));
     for (int i = 0; i < kHosts; ++i) {
-      if (i < window / 2 || (i >= window && i < window + 20)) add_vm("vm-" + name_of(i), name_of(i));
+      if (backlog && i < window / 2) {
+        // So large that the second waits for the first.
+        add_vms(2, name_of(i), vm_spec(8_GiB));
+      } else if (i < window / 2 || (i >= window && i < window + 20)) {
+        add_vm("vm-" + name_of(i), name_of(i));
+      }
     }
     call(&Api::start_rollout, "name: 'r' selector { labels { key: 'old' value: 'yes' } } " +
                                   fmt::format("limits {{ max_hosts: {} }}", window))
@@ -246,22 +266,30 @@ class SizedWindow : public Rig {
   v1::TakeRolloutHostResponse held_;
 };
 
-TEST(Work, OfARolloutsHostDoesNotGrowWithTheWindow) {
+void expect_no_growth_with_the_window(bool backlog) {
   constexpr int kNarrow = 40;
   constexpr int kWide = 360;
-  const auto steps_in = [](int size) {
+  const auto steps_in = [&](int size) {
     constexpr int kRounds = 8;
-    SizedWindow window{size};
+    SizedWindow window{size, backlog};
     int64_t sum = 0;
     for (int i = 0; i < kRounds; ++i) sum += window.steps_for_one_more_host();
     return sum / kRounds;
   };
   const int64_t few = steps_in(kNarrow);
   const int64_t many = steps_in(kWide);
-  RecordProperty("steps", fmt::format("{} and {}", few, many));
+  testing::Test::RecordProperty("steps", fmt::format("{} and {}", few, many));
   // A single walk over the window would take all of that difference.
   EXPECT_LT(many, few + (kWide - kNarrow) / 2);
   EXPECT_GT(few, 0);
+}
+
+TEST(Work, OfARolloutsHostDoesNotGrowWithTheWindow) {
+  expect_no_growth_with_the_window(/*backlog=*/false);
+}
+
+TEST(Work, OfARolloutsHostDoesNotGrowWithTheVmsThatAreYetToBePlaced) {
+  expect_no_growth_with_the_window(/*backlog=*/true);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 import os
 import signal
 
+import pytest
 from support.cluster import SMALL, eventually
 from workload.machine.power_panel import PASSWORD
 
@@ -58,6 +59,41 @@ def test_a_host_is_left_on_while_any_process_of_a_vm_runs(site):
         if command[0].endswith(("baton-host", "baton-vm")):
             os.kill(pid, signal.SIGSTOP)
     site.await_hold("host-0", "SEEN_ALIVE")
+    assert not site.cuts
+    cluster.crash("host-0")
+
+
+def test_a_host_that_reboots_slowly_with_its_vms_on_record_is_left_on(site):
+    cluster = site.cluster
+    site.give("host-0", site.outlet("host-0"))
+    site.create_vm("host-0")
+    # As systemd does it.
+    cluster.kill("host-0", signal.SIGTERM)
+    cluster.crash("host-0")
+
+    site.await_hold("host-0", "MAINTENANCE")
+    assert "may be rebooting" in cluster.run("fencing", "show").stdout
+    cluster.run("up")
+    assert cluster.read("web", 1) == 11 and cluster.host_of("web") == "host-0" and not site.cuts
+
+    # The notice was for that run only.
+    beat = cluster.dir / "storage/beats/host-0.beat"
+    eventually(lambda: int(beat.read_text().split()[1]), "the next run's beat")
+    site.freeze("host-0")
+    cluster.await_state("host", "host-0", "FENCED")
+
+
+@pytest.mark.parametrize("fault, hold", [(signal.SIGKILL, "MAINTENANCE"), (signal.SIGSTOP, "SEEN_ALIVE")])
+def test_a_host_with_no_guests_and_no_agent_is_left_on_though_a_vm_should_run_there(site, fault, hold):
+    """As after `baton vm start`, which takes only a real guest."""
+    cluster = site.cluster
+    site.give("host-0", site.outlet("host-0"))
+    site.create_vm("host-0")
+    pids = {os.path.basename(words[0]): pid for pid, words in cluster.lasting_processes("host-0").items()}
+    os.kill(pids["baton-host"], fault)
+    os.kill(pids["baton-vm"], signal.SIGKILL)
+
+    site.await_hold("host-0", hold)
     assert not site.cuts
     cluster.crash("host-0")
 

@@ -35,7 +35,7 @@ def assert_db_waits_for_its_host(cluster, processes):
 
     cluster.start_only("host-2")
     eventually(lambda: cluster.listing() == {"db": ("RUNNING", "host-2")}, "the record to follow the host")
-    cluster.run("vm", "write", "db", 2, 333)
+    cluster.managed_write("host-2", "db", 2, 333)
     assert cluster.vm_processes() == processes and cluster.read("db", 1) == 222
     cluster.await_metric("baton_vms_missing 0")
 
@@ -66,7 +66,7 @@ def test_a_vm_that_was_recovered_by_mistake_waits_and_its_real_copy_can_be_adopt
     cluster.start_only("host-2")
     eventually(lambda: cluster.run("vm", "adopt", "db", "--on", "host-2", status=None).returncode == 0, "the adoption")
     eventually(lambda: cluster.listing() == {"db": ("RUNNING", "host-2")}, "the record to follow the host")
-    cluster.run("vm", "write", "db", 2, 333)
+    cluster.managed_write("host-2", "db", 2, 333)
     assert cluster.vm_processes() == processes and cluster.read("db", 1) == 222
 
 
@@ -79,7 +79,7 @@ def test_a_vm_recovers_once_the_host_that_only_its_claim_names_is_accounted_for(
     else:
         cluster.start_only("host-2")
     eventually(lambda: cluster.listing() == {"db": ("RUNNING", "host-0")}, "the VM to start")
-    assert cluster.read("db", 1) == 111
+    assert cluster.read("db", 1) == 222
 
 
 def test_a_restore_does_not_start_the_vm_again_on_its_old_host(cluster, tmp_path):

@@ -118,7 +118,7 @@ def wreck(liar):
 
 
 def assert_journal_is_whole(cluster):
-    cluster.run("vm", "write", "db", 2, 222, "--timeout", "2m")
+    cluster.managed_write("host-1", "db", 2, 222)
     cluster.crash("host-1")
     cluster.start_only("host-1")
     assert (cluster.read("db", 1), cluster.read("db", 2)) == (111, 222)

@@ -42,7 +42,7 @@ def test_a_huge_journal_entry_is_refused_and_is_not_stored(cluster, rogue):
     assert "baton.journal.Entry.content" in rogue.next("refused")
     assert journal_length(rogue, epoch) == length
 
-    cluster.run("vm", "write", "other", 1, 22)
+    cluster.managed_write("host-1", "other", 1, 22)
     cluster.run("revoke", "host:host-0")
     cluster.fence("host-0")
     assert cluster.run("vm", "read", "own", 1, "--timeout", "2m").stdout == "11\n"
@@ -67,7 +67,7 @@ def test_a_hosts_writes_are_held_to_a_rate(cluster, rogue):
     began = time.monotonic()
     for _ in range(256):
         append(rogue, epoch, 0, 10**6, 256 * KIB, compacts=True)
-    cluster.run("vm", "write", "other", 1, 22)
+    cluster.managed_write("host-1", "other", 1, 22)
     assert rogue.change("own").epoch == epoch
     # Of these 64 MiB, 32 pass at once and the rest at 4 MiB/s. A slow machine only makes it longer.
     assert time.monotonic() - began > 7

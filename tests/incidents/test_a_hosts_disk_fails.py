@@ -9,6 +9,6 @@ def test_an_agent_starts_with_a_read_only_data_directory(cluster):
     data = cluster.dir / "host-0/data"
     with mounted(data, "-o", "bind,ro", data):
         cluster.restart("host-0")
-        cluster.run("vm", "write", "db", 1, 111)
+        cluster.managed_write("host-0", "db", 1, 111)
         cluster.run("drain", "host-0")
     assert cluster.run("vm", "read", "db", 1).stdout == "111\n"

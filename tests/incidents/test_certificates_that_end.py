@@ -78,7 +78,7 @@ def test_replacing_the_authority_shuts_out_only_those_who_were_not_given_a_new_c
         replace(folder / "ca.crt", new_authority)
 
     assert_shut_out(cluster, *thief)
-    cluster.run("vm", "write", "web", 1, 11)
+    cluster.managed_write("host-1", "web", 1, 11)
     assert cluster.json("migrate", "web", "--to", "host-2")["attempts"] == 1
     assert [host["run"] for host in cluster.json("host", "list")] == runs
     assert '"caller":"host:' not in log_of(cluster, "controller-0") + log_of(cluster, "controller-1")
@@ -123,7 +123,7 @@ def test_a_revoked_host_loses_its_stream_and_its_links(cluster, revoked, peer):
 
     issue(cluster.dir / "certs", "host", revoked)
     eventually(lambda: state_of(cluster, revoked) == "UP", "the host to return with a new certificate")
-    cluster.run("vm", "write", "slow", 1, 11)
+    cluster.managed_write("host-0", "slow", 1, 11)
 
 
 def test_a_link_ends_when_its_certificate_expires_though_both_hosts_stay_attached(cluster):
@@ -167,7 +167,7 @@ def test_hosts_leave_a_revoked_controller(start_cluster):
     busy = eventually(lambda: [each for each in range(2) if sessions(each)], "hosts to be counted")[0]
     Api(cluster, controller=1 - busy).RevokeCertificate(name=f"controller:controller-{busy}")
     eventually(lambda: sessions(1 - busy) == 3, "every host to move to the other controller")
-    cluster.run("vm", "write", "web", 1, 11)
+    cluster.managed_write("host-0", "web", 1, 11)
 
 
 def test_a_revoked_holders_pass_stops_working_on_an_open_connection(cluster):

@@ -21,8 +21,8 @@ def test_a_restore_does_not_wait_for_a_host_that_was_retired_before_the_backup(c
 
     cluster.await_state("host", "host-1", "UP")
     cluster.run("vm", "create", "new", "--on", "host-1", *SMALL, "--timeout", "2m")
-    for vm in ("db", "new"):
-        cluster.run("vm", "write", vm, 1, 111, "--timeout", "2m")
+    for vm, host in (("db", "host-0"), ("new", "host-1")):
+        cluster.managed_write(host, vm, 1, 111)
     cluster.await_metric("baton_hosts_awaited 0")
 
 
@@ -65,6 +65,7 @@ def test_renaming_a_host_that_has_a_vm_disturbs_no_other_host(cluster):
     # As the runbook says.
     cluster.await_state("host", "host-2", "UNREACHABLE")
     cluster.run("vm", "adopt", "web", "--on", "renamed")
+    assert cluster.await_state("vm", "web", "RUNNING")["host"] == "renamed"
     # The run directory still has the old name.
     assert cluster.ask_guest("host-2", "web", "write 2 222", PATIENCE_S) == "ok"
     cluster.run("host", "remove", "host-2")

@@ -1,4 +1,4 @@
-"""After a power cut the store comes up on an old copy of its disk. Only the right disk holds a VM's latest write."""
+"""After a power cut the store comes up on an old copy of its disk. A VM has had a write confirmed since that copy."""
 
 import shutil
 
@@ -49,20 +49,14 @@ def test_a_word_about_the_old_disk_does_not_wait_for_the_right_one(cluster):
         assert recovery.wait(timeout=60) == 5
 
 
-def test_the_right_journal_is_kept_when_the_vm_was_recovered_from_the_old_disk(cluster):
+def test_no_write_is_lost_when_the_vm_was_recovered_from_the_old_disk(cluster):
     cluster.run("vm", "recover", "db")
     cluster.run("vm", "write", "db", 2, 333, "--timeout", "2m")
-    stale = cluster.vm_processes()
+    processes = cluster.vm_processes()
     mount_the_right_disk(cluster)
     cluster.await_state("vm", "db", "RUNNING")
     cluster.run("vm", "write", "db", 3, 444)
-    assert cluster.vm_processes() == stale and cluster.read("db", 1) == 111
-
-    def go_back():
-        before = cluster.vm_processes()
-        cluster.run("vm", "recover", "db", "--earlier-journal", "--etag", cluster.json("vm", "show", "db")["etag"])
-        eventually(lambda: not before & cluster.vm_processes(), "the running copy to end")
-        return [cluster.read("db", slot) for slot in (1, 2, 3)]
-
-    assert go_back() == [222, 0, 0]
-    assert go_back() == [111, 333, 444]
+    assert cluster.vm_processes() == processes
+    cluster.crash("host-0")
+    cluster.start_only("host-0")
+    assert [cluster.read("db", slot) for slot in (1, 2, 3)] == [222, 333, 444]

@@ -47,8 +47,7 @@ def test_vms_outlive_an_empty_store_and_are_listed_until_adopted_or_ended():
         cluster.run("vm", "end", "web", "--on", "host-1")
         eventually(lambda: states(cluster) == {"db": "RUNNING"}, "the records to agree with the hosts")
         assert not cluster.vm_processes("host-1")
-        # The new journal has the write that only the old one had.
-        cluster.run("vm", "write", "db", 2, 222)
+        cluster.managed_write("host-0", "db", 2, 222)
         cluster.crash("host-0")
         cluster.run("up")
         assert cluster.run("vm", "read", "db", 1, "--timeout", "2m").stdout == "111\n"
@@ -71,7 +70,7 @@ def test_everything_carries_on_once_the_disks_are_back():
         cluster.kill("controller-0", signal.SIGTERM)
         cluster.run("up")
         eventually(lambda: states(cluster) == {"db": "RUNNING", "web": "RUNNING"}, "the records to be in use again")
-        cluster.run("vm", "write", "db", 1, 222)
+        cluster.managed_write("host-0", "db", 1, 222)
         assert cluster.vm_processes() == processes
 
 

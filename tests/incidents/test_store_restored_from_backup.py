@@ -8,7 +8,7 @@ import pytest
 from support.api import Api
 from support.cluster import SMALL, Cluster, eventually
 from support.machines import describe_machine, move_to_machine
-from support.store import copy_store, restore, roll_store_back, stop
+from support.store import await_position_on_disk, copy_store, latest_restore, restore, roll_store_back, stop
 
 HOSTS = ("host-0", "host-1", "host-2")
 
@@ -44,24 +44,17 @@ def test_a_vm_that_moved_after_the_copy_was_made_runs_only_where_it_moved_to(res
         cluster.run("migrate", "db", "--to", "host-0")
 
 
-def test_an_idle_vm_begins_a_new_journal_after_a_rollback_that_nothing_else_shows(cluster):
+def test_an_idle_vm_keeps_its_writes_after_a_rollback_that_nothing_else_shows(cluster):
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
     cluster.run("vm", "write", "db", 1, 111)
     copy_store(cluster)
     cluster.run("vm", "write", "db", 1, 222)
+    await_position_on_disk(cluster, "host-0")
     roll_store_back(cluster, "controller-0", *HOSTS)
     with cluster.background("up"):
+        eventually(lambda: latest_restore(cluster), "the rollback to be noticed")
         eventually(lambda: cluster.listing()["db"][0] == "RUNNING", "the VM to be adopted")
 
-    def journal():
-        backup = cluster.dir / "backup"
-        backup.unlink(missing_ok=True)
-        cluster.run("cluster", "backup", backup)
-        return backup.read_bytes()
-
-    # Each write is one input, and an entry's key ends with the numbers of its journal and of its last input.
-    eventually(lambda: f"journal/db/1/{2:020}".encode() in journal(), "the new journal to be whole", 60)
-    assert f"journal/db/0/{1:020}".encode() in journal()
     cluster.crash("host-0")
     cluster.run("up")
     assert cluster.run("vm", "read", "db", 1, "--timeout", "2m").stdout == "222\n"
@@ -131,6 +124,7 @@ def test_a_vm_can_replace_the_record_of_an_earlier_one_of_its_name_on_its_host(c
     await_unrecorded(cluster)
     cluster.run("vm", "delete", "db")
     cluster.run("vm", "adopt", "db", "--on", "host-0")
+    cluster.await_state("vm", "db", "RUNNING")
     cluster.run("vm", "write", "db", 2, 333, "--timeout", "2m")
     assert cluster.vm_processes() == processes
     cluster.crash("host-0")
@@ -198,7 +192,6 @@ def test_recovering_all_starts_every_missing_vm_and_no_other(cluster, tmp_path):
 
     assert Api(cluster).refusal("RecoverVms", names=["dead-0", "away"])[0] == "FAILED_PRECONDITION"
     assert "away may be running" in cluster.run("vm", "recover", "away", status=4).stderr
-    assert "they run: host-2." in cluster.run("vm", "recover", "dead-0", "--timeout", "2m", status=4).stderr
     assert cluster.listing()["dead-0"][0] == "MISSING" and cluster.vm_processes() == survivors
 
     # Its host reports, but the VM is still not found.

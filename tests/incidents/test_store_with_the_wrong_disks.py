@@ -4,6 +4,7 @@ import hashlib
 import shutil
 
 import pytest
+from support.api import Api
 from support.cluster import eventually
 from support.store import (
     MEMBERS,
@@ -142,8 +143,9 @@ def test_a_member_keeps_its_longer_log_when_a_store_of_old_disks_has_the_later_t
         shutil.copytree(disk(cluster, member), cluster.dir / member / "backup")
     cluster.run("up")
     await_serving(cluster, *MEMBERS)
+    api = Api(cluster)
     for value in range(500):
-        assert cluster.ask_guest("host-0", "db", f"write 2 {value}")
+        api.SetVmPolicy(name="db", policy={"priority": value}, fields=["priority"], etag=api.GetVm(name="db").etag)
     stop(cluster, "controller-0", *MEMBERS)
 
     for member in MEMBERS[:2]:

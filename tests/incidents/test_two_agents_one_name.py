@@ -86,7 +86,7 @@ def test_a_second_agent_on_the_machine_starts_nothing_and_is_reported(cluster):
         eventually(lambda: "agent_refused" in (cluster.dir / "clone/log").read_text(), "the clone to say why")
         page = f"http://{cluster.flag('controller-0', '--metrics')}/metrics"
         eventually(lambda: b"baton_agents_refused 1" in urllib.request.urlopen(page, timeout=PATIENCE_S).read(), "it")
-        cluster.run("vm", "write", "db", 2, 222)
+        cluster.managed_write("host-0", "db", 2, 222)
         assert host(cluster)["run"] == run
 
         # The VM outlives its agent, and goes on keeping the clone out but not the agent's successor.
@@ -94,7 +94,7 @@ def test_a_second_agent_on_the_machine_starts_nothing_and_is_reported(cluster):
         eventually(lambda: host(cluster)["state"] == "UNREACHABLE", "the agent to be missed")
         assert host(cluster)["run"] == run
         cluster.run("up")
-        cluster.run("vm", "write", "db", 3, 333)
+        cluster.managed_write("host-0", "db", 3, 333)
         assert cluster.vm_processes() == processes
     eventually(lambda: not host(cluster)["refused_agent"], "the report to lapse")
 
@@ -227,7 +227,7 @@ def test_an_agent_that_is_given_another_hosts_run_directory_does_not_take_its_vm
         assert "VMs of another host" in host(cluster)["refused_agent"]
         assert [vm["host"] for vm in cluster.json("vm", "list")] == ["host-1"]
     cluster.run("up")
-    cluster.run("vm", "write", "db", 1, 111)
+    cluster.managed_write("host-1", "db", 1, 111)
     assert cluster.vm_processes() == processes
 
 
@@ -244,7 +244,7 @@ def test_an_agent_that_brings_no_evidence_is_refused(cluster):
     with RogueHost(cluster, "host-0", answers_challenges=False) as stranger:
         assert not stranger.welcome
         refusal(cluster, "cannot tell")
-        cluster.run("vm", "write", "db", 2, 222)
+        cluster.managed_write("host-0", "db", 2, 222)
         assert host(cluster)["run"] == run
 
 

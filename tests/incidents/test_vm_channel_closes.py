@@ -29,4 +29,4 @@ def test_stray_connections_end_neither_writes_nor_a_migration():
 
             # The strays are still waiting when the next agent dials.
             cluster.restart("host-0")
-            assert cluster.ask_guest("host-0", "db", "write 2 8") == "ok"
+            cluster.managed_write("host-0", "db", 2, 8)

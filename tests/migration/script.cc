@@ -115,6 +115,10 @@ Transcript Script::advance() {
   } while (storage_.answer_one());
   Transcript transcript;
   for (const Action& action : actions_.take()) {
+    if (const auto* told = std::get_if<action::ToVm>(&action); told && told->command.has_claimed()) {
+      claimed_ = told->command.claimed();
+      continue;
+    }
     if (std::string line = describe(action); !line.empty()) transcript.push_back(std::move(line));
     const auto* to_store = std::get_if<action::ToStore>(&action);
     if (to_store && to_store->change.ending().has_failure()) ending_ = to_store->change.ending();

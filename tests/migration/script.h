@@ -49,6 +49,8 @@ class Script {
   const vm::Command& command() const { return command_; }
   // The latest to the peer.
   const peer::Frame& frame() const { return frame_; }
+  // The last that the process was sent. Transcripts leave these out.
+  const vm::Claimed& claimed() const { return claimed_; }
 
  private:
   Transcript advance();
@@ -64,6 +66,7 @@ class Script {
   cluster::Ending ending_;
   v1::Tally tally_;
   vm::Command command_;
+  vm::Claimed claimed_;
   peer::Frame frame_;
 };
 

@@ -58,7 +58,7 @@ class ModelTest : public testing::Test {
         "spec { memory_bytes: 4194304 behaviour { dirty_bytes_per_s: 1e6 hot_fraction: 0.5 }"
         " devices { count: 1 initial_bytes: 1000 state_bytes: 20000 final_bytes: 100 behaviour {" +
         device_behaviour + "} } }";
-    source.launch("start { " + spec + " epoch: 1 first_boot: true }");
+    source.launch("start { claim: 1 " + spec + " epoch: 1 first_boot: true }");
     destination.launch("receive { " + spec + " epoch: 2 }");
     source.send("begin_precopy { migration: 'm' }");
   }
@@ -168,7 +168,7 @@ TEST_F(ModelTest, DirtiesNoMoreThanItsHotSetAndLessWhenThrottled) {
 
 TEST_F(ModelTest, AGuestThatWorksInPhasesDirtiesNothingWhileItRests) {
   source.launch(
-      "start { epoch: 1 first_boot: true spec { memory_bytes: 4000000000 "
+      "start { claim: 1 epoch: 1 first_boot: true spec { memory_bytes: 4000000000 "
       "behaviour { dirty_bytes_per_s: 1e6 hot_fraction: 1 period_ms: 4000 busy_share: 0.25 } } }");
   source.send("begin_precopy { migration: 'm' }");
   hypervisor::DirtyLog& log = source.vms.dirty_log(kVm);
@@ -257,9 +257,10 @@ TEST_F(ModelTest, WithoutAnAgentOneThatGaveUpStaysPausedAndOneThatNeverRanExits)
 TEST_F(ModelTest, ConfirmsAWriteOnlyOnceTheJournalHasItAndThenIdlesWithNoTimer) {
   begin();
   source.vms.write(kVm, 7);
-  source.send("appended { epoch: 1 owner: false length: 1 }");
+  // The append has been answered, but not the look that follows it.
+  wait(Options{}.storage_delay * 3 / 2);
   EXPECT_EQ(source.confirmed, 0);
-  source.send("appended { epoch: 1 owner: true length: 1 }");
+  wait(Options{}.storage_delay);
   EXPECT_EQ(source.confirmed, 1);
   wait(1s);
   EXPECT_TRUE(queue.empty());

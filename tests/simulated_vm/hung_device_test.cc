@@ -135,8 +135,7 @@ TEST_F(HungDevice, DoesNotKeepADestinationFromObeyingItsGrant) {
   hang(destination);
   ++world.epoch;
   mover.grant(seal);
-  const vm::Standing standing = destination.await(Event::kRunning).running();
-  world.journal = {standing.arrival()};
+  destination.await(Event::kRunning);
   EXPECT_EQ(events("run").back()["digest"], events("stop").back()["digest"]);
   expect_recovery(destination, source);
 }

@@ -1,4 +1,4 @@
-// When a VM appends to its journal, and what it makes of the answers.
+// What a VM's journal entries hold.
 #include "simulation/vm/state/journal.h"
 
 #include <gtest/gtest.h>
@@ -14,74 +14,27 @@ class Journal : public ::testing::Test {
     for (int written = 0; written < count; ++written) {
       const wire::Input input = make_input(wire::Input::WRITE, 1, fold.sequence());
       rules.add(fold, input);
-      writer.on_input(input, now);
+      recent.add(input);
     }
   }
 
-  journal::Entry send() {
-    writer.hurry(now);
-    return writer.take_append(now).value().entry();
-  }
-
-  void answer(uint64_t length, bool owner = true, uint64_t epoch = 3) {
-    journal::Appended appended;
-    appended.set_epoch(epoch);
-    appended.set_owner(owner);
-    appended.set_length(length);
-    writer.on_appended(appended, now);
-  }
+  journal::Entry send() { return recent.entry(fold, std::exchange(length, fold.sequence())); }
 
   const FoldRules rules{busy_vm()};
   wire::Fold fold = rules.at_boot();
-  Time now;
-  JournalWriter writer{fold, 3, 0, now};
+  RecentInputs recent;
+  uint64_t length = 0;
 };
-
-TEST_F(Journal, AnInputThatNobodyWaitsForIsAppendedLate) {
-  EXPECT_EQ(writer.next_append(), kNever);
-  write(1);
-  EXPECT_FALSE(writer.take_append(now + 1s));
-  EXPECT_TRUE(writer.take_append(now + 10s));
-}
-
-TEST_F(Journal, OneAppendIsOutstandingUntilItIsAnsweredOrOverdue) {
-  write(1);
-  send();
-  write(1);
-  writer.hurry(now);
-  EXPECT_FALSE(writer.take_append(now + 100ms));
-  EXPECT_EQ(writer.take_append(now + 300ms).value().entry().to(), 2);
-}
-
-TEST_F(Journal, OnlyWhatTheJournalLacksIsSentAgain) {
-  write(5);
-  send();
-  answer(2);
-  EXPECT_EQ(writer.durable(), 2);
-  const journal::Entry rest = writer.take_append(now).value().entry();
-  EXPECT_EQ(rest.from(), 2);
-  EXPECT_EQ(rest.to(), 5);
-}
-
-TEST_F(Journal, AnAnswerForAnotherOwnerOrEpochConfirmsNothing) {
-  write(1);
-  send();
-  answer(1, /*owner=*/true, /*epoch=*/2);
-  answer(1, /*owner=*/false);
-  EXPECT_EQ(writer.durable(), 0);
-  EXPECT_LT(writer.next_append(), now + 100ms);
-}
 
 TEST_F(Journal, EntriesReplayToTheSameFoldBeforeAndAfterCompaction) {
   google::protobuf::RepeatedPtrField<journal::Entry> entries;
   int compactions = 0;
-  for (const int count : {1, 10, 60, 3, 500, 1}) {
+  for (const int count : {1, 10, 65, 3, 500, 1}) {
     write(count);
     const journal::Entry entry = send();
     if (entry.compacts()) entries.Clear();
     compactions += entry.compacts();
     *entries.Add() = entry;
-    answer(entry.to());
     EXPECT_EQ(replay_journal(rules, entries).SerializeAsString(), fold.SerializeAsString());
   }
   EXPECT_EQ(compactions, 2);
@@ -89,7 +42,7 @@ TEST_F(Journal, EntriesReplayToTheSameFoldBeforeAndAfterCompaction) {
 
 TEST_F(Journal, AGapIsDamage) {
   write(1);
-  answer(send().to());
+  send();
   write(1);
   google::protobuf::RepeatedPtrField<journal::Entry> entries;
   *entries.Add() = send();

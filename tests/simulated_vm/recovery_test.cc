@@ -47,15 +47,15 @@ class Recovery : public TwoHosts {
 TEST_F(Recovery, ReplaysEveryConfirmedWriteFromAJournalThatStaysShort) {
   source.start(spec);
   for (int slot = 0; slot < 200; ++slot) ASSERT_EQ(source.ask_guest("write " + std::to_string(slot) + " 9"), "ok");
-  EXPECT_LE(world.journal.size(), 64);
+  EXPECT_LE(std::filesystem::file_size(world.journal_file(1)), 200 * 64);
   EXPECT_EQ(recover(source), "replay");
   EXPECT_GE(events("run").back()["step"], events("input").back()["step"]);
   for (const char* slot : {"0", "63", "199"}) EXPECT_EQ(source.ask_guest(std::string("read ") + slot), "ok 9");
 }
 
-TEST_F(Recovery, NothingIsConfirmedOrReadWhileTheStoreIsDown) {
+TEST_F(Recovery, NothingIsConfirmedOrReadWhileTheStorageIsDown) {
   source.start(spec);
-  world.store_is_up = false;
+  world.set_storage_up(false);
   const Descriptor writer = source.tell_guest("write 1 11");
   await_events("input", 1);
   const Descriptor reader = source.tell_guest("read 1");
@@ -63,7 +63,7 @@ TEST_F(Recovery, NothingIsConfirmedOrReadWhileTheStoreIsDown) {
   EXPECT_FALSE(TestHost::try_answer(writer));
   EXPECT_FALSE(TestHost::try_answer(reader));
 
-  world.store_is_up = true;
+  world.set_storage_up(true);
   EXPECT_EQ(source.await_answer(writer), "ok");
   EXPECT_EQ(source.await_answer(reader), "ok 11");
 }
@@ -71,13 +71,13 @@ TEST_F(Recovery, NothingIsConfirmedOrReadWhileTheStoreIsDown) {
 TEST_F(Recovery, InputsThatAreNotInTheJournalMoveWithTheVm) {
   add_regrowth(spec, 50_KiB);
   add_shrink(spec, 100_KiB, kBulk);
-  world.store_is_up = false;
+  world.set_storage_up(false);
   Mover mover = begin();
   const Descriptor writer = source.tell_guest("write 1 11");
   await_events("input", 7);
   mover.complete();
 
-  world.store_is_up = true;
+  world.set_storage_up(true);
   EXPECT_EQ(destination.ask_guest("read 1"), "ok 11");
   EXPECT_EQ(recover(destination), "replay");
   EXPECT_EQ(destination.ask_guest("read 1"), "ok 11");
@@ -87,7 +87,7 @@ TEST_F(Recovery, RefusesToStartFromADamagedJournal) {
   source.start(spec);
   ASSERT_EQ(source.ask_guest("write 1 11"), "ok");
   source.crash();
-  world.journal[0].mutable_content()->back() ^= 1;
+  std::fstream(world.journal_file(1), std::ios::in | std::ios::out).seekp(100) << 'x';
   EXPECT_THAT([this] { source.start(spec, /*first_boot=*/false); },
               ::testing::ThrowsMessage<std::runtime_error>(HasSubstr("journal is damaged")));
 }
@@ -125,14 +125,15 @@ TEST_F(Recovery, IgnoresACheckpointThatWasCutShort) {
 TEST_F(Recovery, IgnoresACheckpointThatIsAheadOfTheJournal) {
   source.start(spec);
   ASSERT_EQ(source.ask_guest("write 1 11"), "ok");
-  world.store_is_up = false;
+  world.set_storage_up(false);
   const Descriptor writer = source.tell_guest("write 1 12");
   await_events("input", 2);
   ASSERT_EQ(checkpoint(), "");
+  source.crash();
+  world.set_storage_up(true);
   EXPECT_EQ(recover(source), "replay");
 
   // The journal now grows past the checkpoint's position, along another path.
-  world.store_is_up = true;
   world.run_for(200ms);
   for (int writes = 0; writes < 3; ++writes) ASSERT_EQ(source.ask_guest("write 2 22"), "ok");
   EXPECT_EQ(recover(source), "replay");

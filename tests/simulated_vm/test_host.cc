@@ -1,15 +1,50 @@
 // Drives a ProcessHypervisor by hand.
 #include "tests/simulated_vm/test_host.h"
 
+#include <google/protobuf/text_format.h>
 #include <sys/socket.h>
 
 #include <boost/asio/executor_work_guard.hpp>
+#include <fstream>
 #include <sstream>
 
 #include "base/check.h"
+#include "baton/journal_claim.pb.h"
 #include "hypervisor/ipc/run_folder.h"
+#include "simulation/journal/search.h"
+#include "storage/paths.h"
 
 namespace baton::sim::testing {
+namespace {
+
+TestHost::Flags with_storage(TestHost::Flags flags, const World& world) {
+  flags["simulated"] = {"--storage-dir", world.storage_dir};
+  return flags;
+}
+
+}  // namespace
+
+World::World() {
+  std::filesystem::create_directories(storage_dir / storage::claims_folder(kVm));
+  set_storage_up(true);
+}
+
+void World::set_storage_up(bool up) const {
+  std::ofstream(storage_dir / storage::kClusterIdFile) << (up ? contract::kCluster.value : "");
+}
+
+std::filesystem::path World::journal_file(uint64_t claim, uint64_t part) const {
+  return storage_dir / storage::numbered(journal::Paths{kVm}.journal(claim), part);
+}
+
+void World::keep_claim(uint64_t number, const std::string& arrival) {
+  journal::Claim claim;
+  claim.add_holders();
+  claim.set_arrival(arrival);
+  std::string text;
+  google::protobuf::TextFormat::PrintToString(claim, &text);
+  std::ofstream(storage_dir / journal::Paths{kVm}.claim(number)) << text;
+}
 
 void World::run_one() {
   const auto keep_running = boost::asio::make_work_guard(io);
@@ -25,7 +60,7 @@ TestHost::TestHost(World& world, const std::string& name, Programs programs, Fla
                .run_dir = world.folder / name / "run",
                .data_dir = world.folder / name / "data",
                .history = world.history,
-               .flags = std::move(flags)} {
+               .flags = with_storage(std::move(flags), world)} {
   start_agent();
 }
 

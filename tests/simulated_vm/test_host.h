@@ -15,14 +15,22 @@ using contract::kVm;
 
 class World final : public contract::World {
  public:
+  World();
+
   Time now() const override { return Time::clock::now(); }
+  // While it is not, every call that a VM makes fails.
+  void set_storage_up(bool up) const;
+  // A part of the journal that was begun under that claim.
+  std::filesystem::path journal_file(uint64_t claim, uint64_t part = 1) const;
 
   baton::testing::Scratch scratch;
   boost::asio::io_context io;
   const std::filesystem::path folder = scratch.path();
   const std::filesystem::path history = folder / "history.jsonl";
+  const std::filesystem::path storage_dir = folder / "storage";
 
  private:
+  void keep_claim(uint64_t number, const std::string& arrival) override;
   void run_one() override;
 };
 

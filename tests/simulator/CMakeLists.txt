@@ -21,7 +21,7 @@ target_link_libraries(baton-simulate PRIVATE baton_simulator baton_allocator CLI
 baton_test(simulator_test SLOW
   SOURCES scenarios/allowance_test.cc scenarios/alone_test.cc scenarios/cap_usage_test.cc scenarios/crowded_link_test.cc
           scenarios/default_deadline_test.cc scenarios/livelock_warning_test.cc
-          scenarios/deadline_test.cc scenarios/journal_checker_test.cc scenarios/late_attempt_test.cc
+          scenarios/deadline_test.cc scenarios/late_attempt_test.cc
           scenarios/lossy_pause_test.cc scenarios/migration_checker_test.cc scenarios/pause_budget_test.cc
           scenarios/phases_test.cc scenarios/restore_test.cc
           scenarios/resume_test.cc scenarios/returning_hosts_test.cc scenarios/rollback_test.cc

@@ -1,7 +1,7 @@
 // A trial in which, amid the usual work and faults, an operator also replaces the store's disks.
 //
 // Lost writes break what the API confirmed, and the records of migrations, so those are not checked. What must hold is
-// that no VM runs twice or is ended, that no journal is overwritten, and that afterwards every VM runs, can move, and
+// that no VM runs twice or is ended, that no confirmed write is lost, and that afterwards every VM runs, can move, and
 // survives a crash with its inputs. Only a VM that may be on a host that is away may wait, and only until that is back.
 #include "control/state/keys.h"
 #include "migration/ownership/record.h"
@@ -103,7 +103,7 @@ class StoreMistakeTrial {
                   });
   }
 
-  // No name is given out, and no VM recovered, while a host that is away may hold it.
+  // No name is given out, and no paused copy adopted, while a host that is away may hold it.
   void hear_from_every_host() {
     for (Host* spare : absences_.spares()) {
       if (is_unaccounted_for(spare->name()) || !listed_by(spare->name()).empty()) absences_.come_back(*spare);
@@ -169,7 +169,7 @@ class StoreMistakeTrial {
     if (!world_.records.vms.contains(vm.value)) return std::nullopt;
     const cluster::VmRecord& record = world_.records.vms.at(vm.value);
     if (record.generation() != world_.records.generation) return "has a record from before the restore";
-    if (runbook_.is_fake(record) || Liar::kName.is(record.owner())) return "is still the liar's";
+    if (Liar::kName.is(record.owner())) return "is still the liar's";
     if (record.deleting() || record.has_attempt() || !record.migration().empty()) return "is still changing";
     if (!runbook_.runs_as_recorded(owner_of(vm), vm)) return "is not running";
     return std::nullopt;
@@ -178,9 +178,11 @@ class StoreMistakeTrial {
   // A record from before the restore does not wait for the host that it names, if a copy runs on another.
   bool waits_for_an_absent_host(const VmName& vm) {
     const auto found = world_.records.vms.find(vm.value);
-    const bool unheard = std::ranges::any_of(world_.hosts, [&](const Host& host) {
-      return host.away() && (is_unaccounted_for(host.name()) || listed_by(host.name()).contains(vm.value));
-    });
+    const bool listed = std::ranges::any_of(
+        world_.hosts, [&](const Host& host) { return host.away() && listed_by(host.name()).contains(vm.value); });
+    const bool unheard = listed || std::ranges::any_of(world_.hosts, [&](const Host& host) {
+                           return host.away() && is_unaccounted_for(host.name());
+                         });
     if (found == world_.records.vms.end()) {
       const auto runs_it = [&](Host& host) {
         const model::Process* process = host.vms().find(vm);
@@ -199,24 +201,22 @@ class StoreMistakeTrial {
       named |= host.away() && migration::names_host(record, host.name());
       (host.away() ? may_run_there : runs_here) |= runbook_.may_run(host, vm, record.id());
     }
-    if (record.generation() != world_.records.generation) return (named || may_run_there || unheard) && !runs_here;
+    if (record.generation() != world_.records.generation) {
+      // A deletion waits for every host, as does the adoption of a paused copy. A recovery does not.
+      const bool needs_all = record.deleting() || std::ranges::any_of(world_.hosts, [&](Host& host) {
+                               return host.vms().find(vm) != nullptr;
+                             });
+      return (named || may_run_there || (needs_all ? unheard : listed)) && !runs_here;
+    }
     if (!record.has_adopted() || record.adopted().host() != record.owner()) return named;
     // One that was adopted may have to stay on its host.
     const auto owner = world_.records.hosts.find(record.owner());
     const bool is_down =
         (owner != world_.records.hosts.end() && owner->second.fenced()) || !record.start_failures().empty();
-    const auto lists_it = [&](const Host& host) { return host.away() && listed_by(host.name()).contains(vm.value); };
-    // So may a later run of that host have to leave it stopped. After a plain reboot, only a listed copy excuses that.
+    // So may a later run of that host have to leave it stopped.
     const uint64_t held_by = std::max({record.adopted().run(), record.epoch_run(), record.running_run()});
-    if (owner != world_.records.hosts.end() && owner->second.run() != held_by && !runs_here) {
-      const auto is_wiped_owner = [&](const Host& host) {
-        return host.name().is(record.owner()) && host.was_ever_wiped();
-      };
-      const bool may_be_new = owner->second.fenced_run() != 0 || std::ranges::any_of(world_.hosts, is_wiped_owner);
-      if (may_be_new && owner->second.fresh_run() > held_by ? unheard : std::ranges::any_of(world_.hosts, lists_it))
-        return true;
-    }
-    return named || (is_down ? unheard : !migration.empty() && std::ranges::any_of(world_.hosts, lists_it));
+    const bool is_stopped = owner != world_.records.hosts.end() && owner->second.run() != held_by && !runs_here;
+    return named || (listed && (is_stopped || is_down || !migration.empty()));
   }
 
   Host& owner_of(const VmName& vm) { return world_.host(HostName{world_.records.vms.at(vm.value).owner()}); }

@@ -21,6 +21,10 @@
    those); false fences, and so the test of a copy's epoch at adoption; checkpoints; deletion; names; the renewal
    of an operator's choice in a later timeline; and the bounds on the lists of timelines and generations.
 
+   CLAIMS adds what claims.pml shows of the guests' storage: a copy begins to run only if every other process that the
+   newest claim names has ended, or has given it the grant. A mistake that is harmless then marks a rule that the claims
+   have made needless. Use it with WRITES=0, since journal.pml covers the writes.
+
    WITNESS, a sum of rare steps, fails on purpose once one run has taken them all. The other switches are mistakes
    that test_models.py expects to be caught. */
 
@@ -55,6 +59,11 @@
 #define OVERRULES 0
 #endif
 
+/* Agents that start again with no position, while their VMs run on. Only with CLAIMS. */
+#ifndef WIPES
+#define WIPES 0
+#endif
+
 #ifdef LIAR
 #define HONEST 2
 #else
@@ -68,7 +77,7 @@
 /* From now on nothing fails, nothing new is asked for, and the host `away` does nothing. */
 bool calm;
 byte away = NOBODY;
-byte backups, swaps, attempts, crashes, fences, writes, restarts, overrules;
+byte backups, swaps, attempts, crashes, fences, writes, restarts, overrules, wipes;
 
 #define ABSENT 0
 #define STARTING 1 /* The reply to RECOVER has come. */
@@ -85,6 +94,7 @@ typedef VmProcess {
   unsigned attempt : 2; /* The newest that it has had a part in, or has renounced. */
   unsigned peer : 2;    /* The destination, while it is paused. */
   unsigned writes : 2;  /* The set of clients' writes that it has applied. */
+  unsigned claimed : 1; /* The newest claim names it. A list of copies does not show that. */
   /* Only the checker knows these. */
   unsigned fake : 1;
   unsigned overtaken : 1 /* Another copy has run since this one gave up. */
@@ -141,7 +151,25 @@ inline copy_process(to, from) {
 }
 VmProcess no_process;
 
-inline end_process(p) { copy_process(p, no_process) }
+inline end_process(p) { copy_process(p, no_process); p.claimed = 0 }
+
+#ifdef CLAIMS
+#define is_unopposed(h) (process[0].claimed + process[1].claimed + process[2].claimed == process[h].claimed)
+#define claim_alone() each_host(process[i].claimed = i == h)
+#define claim_for_both() each_host(process[i].claimed = i == h || i == vm.peer)
+#define is_named(h) process[h].claimed
+#else
+#define is_unopposed(h) true
+#define claim_alone() skip
+#define claim_for_both() skip
+#define is_named(h) true
+#endif
+/* No record ends a copy that the newest claim names. */
+#ifdef CLAIM_OUTRANKS_RECORD
+#define may_be_ended(h) !process[h].claimed
+#else
+#define may_be_ended(h) true
+#endif
 
 inline unlist(host) { end_process(listed[host]); listed_owes[host] = 0 }
 
@@ -293,8 +321,9 @@ proctype Source(byte h) {
 end:
   do
   :: d_step { !calm && vm.state == RUNNING && owns(view, h) && view.state == ARMED && vm.attempt < view.last_attempt &&
-              is_ready(target) ->
-              vm.state = PAUSED; vm.attempt = view.last_attempt; vm.peer = target; verify(target, vm.fake, vm.writes) }
+              is_ready(target) && is_named(h) ->
+              vm.state = PAUSED; vm.attempt = view.last_attempt; vm.peer = target; verify(target, vm.fake, vm.writes);
+              claim_for_both() }
   :: d_step { vm.state == PAUSED -> renounce() }
   :: d_step { !calm && vm.state == PAUSED ->
               when(process[vm.peer].state == VERIFIED && process[vm.peer].attempt == vm.attempt,
@@ -304,8 +333,12 @@ end:
               vm.attempt = view.last_attempt; end_attempt() }
   :: d_step { may_settle && view.owner == h && !(runs(h) && owns(view, h)) && record.state == ARMED ->
               record.state = ASKED }
-  :: d_step { here && may_resume(h) -> when(vm.stamp != view.stamp, note(RESUMED_ADOPTED)); run_process() }
-  :: d_step { here && has_run(h) && describes(view, h) && view.epoch > vm.epoch ->
+  :: d_step { here && may_resume(h) && is_unopposed(h) ->
+              when(vm.stamp != view.stamp, note(RESUMED_ADOPTED)); claim_alone(); run_process() }
+#ifdef CLAIMS
+  :: d_step { here && vm.state == RUNNING && is_named(h) && !is_unopposed(h) -> claim_alone() }
+#endif
+  :: d_step { here && has_run(h) && describes(view, h) && view.epoch > vm.epoch && may_be_ended(h) ->
               forbid(ended_newest, !vm.fake && !vm.overtaken);
               when(vm.stamp != view.stamp, note(MOVED_ADOPTED));
               end_process(vm) }
@@ -319,7 +352,8 @@ proctype Destination(byte h) {
 end:
   do
   :: d_step { !calm && vm.state == GRANTED -> when(!me.in_store, note(ACTED_LATE)); run_process() }
-  :: d_step { may_settle && target == h && has_arrived -> record.owner = h; record.epoch++; end_attempt() }
+  :: d_step { may_settle && target == h && has_arrived && is_unopposed(h) ->
+              record.owner = h; record.epoch++; end_attempt() }
   :: d_step { may_settle && target == h && !has_arrived ->
 #ifdef WRITE_OMITS_STAMP
               me.late_refusal = view.last_attempt;
@@ -350,7 +384,12 @@ end:
               vm.writes = the_journal;
               when(record.adopted_stamp && vm.writes, note(RECOVERED_ADOPTED));
               receive_view() }
-  :: d_step { here && vm.state == STARTING -> when(!me.in_store, note(ACTED_LATE)); run_process() }
+  :: d_step { here && vm.state == STARTING && is_unopposed(h) ->
+              when(!me.in_store, note(ACTED_LATE)); claim_alone(); run_process() }
+#ifdef CLAIMS
+  /* A start that waits for its claim is called off once the record no longer stands. */
+  :: d_step { here && vm.state == STARTING && (view.stamp != vm.stamp || view.epoch != vm.epoch) -> end_process(vm) }
+#endif
   /* A client's write is appended and confirmed. */
   :: d_step { !calm && writes < WRITES && connected && takes_appends && vm.state == RUNNING && !vm.fake &&
               owns(record, h) && the_journal == vm.writes ->
@@ -451,13 +490,25 @@ end:
 #define is_unrecorded (connected && has_run(h) && !(record.current && describes(record, h)))
 #define is_missing (is_fenced(record.owner) || (agent[record.owner].attached && !has_run(record.owner)))
 #define is_chosen (record.only_from != NOBODY && has_run(record.only_from))
+/* Or the operator could undo the adoption of a copy that holds the claim, again and again. */
+#ifdef CLAIMS
+#define may_recover !is_chosen
+#else
+#define may_recover true
+#endif
+/* `baton vm recover` does not wait for every host, so with claims the operator's word may be false. */
+#ifdef FALSE_WORD
+#define runs_nowhere true
+#else
+#define runs_nowhere all_idle_but(NOBODY)
+#endif
 #define none_listed (listed[0].state == ABSENT && listed[1].state == ABSENT && listed[2].state == ABSENT)
 
 proctype Operator(byte h) {
 end:
   do
   /* baton vm recover */
-  :: d_step { h == 0 && !record.current && is_missing && none_listed && all_idle_but(NOBODY) ->
+  :: d_step { h == 0 && !record.current && is_missing && none_listed && runs_nowhere && may_recover ->
               make_current(); note(RECOVERED_BY_OPERATOR) }
   /* baton vm adopt */
   :: d_step { is_unrecorded && !vm.fake && all_idle_but(h) &&
@@ -465,6 +516,12 @@ end:
               when(record.current, overrules++);
               when(store.fake, note(OVERRULED_LIAR));
               record.current = 0; record.only_from = h; end_attempt() }
+#ifdef CLAIMS
+  /* The same, for a copy that keeps the recorded owner from starting: by its claim, or by being on that host. */
+  :: d_step { is_unrecorded && !vm.fake && is_named(h) && is_unopposed(h) && record.current &&
+              (process[record.owner].state == STARTING || record.owner == h) ->
+              record.current = 0; record.only_from = h; end_attempt() }
+#endif
   /* A listed copy stands in the way of the owner's recovery. */
   :: d_step { is_unrecorded && record.current && record.owner == h && vm.state == GAVE_UP -> end_process(vm) }
   od
@@ -488,6 +545,8 @@ end:
               me.in_store = 1; me.in_spare = 1
 #endif
             }
+  :: d_step { !calm && wipes < WIPES && h < HONEST && has_run(h) ->
+              wipes++; renounce(); forget_view(); me.attached = 0; me.in_store = 1; me.in_spare = swaps < SWAPS }
   /* A host that remembers nothing may as well be off. Removing an empty host has the same effect on the voters. */
   :: d_step { !calm && fences < FENCES && !is_fenced(h) && !me.attached && vm.state == ABSENT && !view.stamp &&
               may_fence ->

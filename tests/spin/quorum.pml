@@ -5,6 +5,9 @@
    disk is copied once, and is later put back. A host that would show the rollback stays away, since generations.pml
    takes over when it attaches.
 
+   The model's VM stands for whatever depends on a write that a majority of the voters have synced. It has no claims, and
+   waits for that sync, so a rollback that the rule misses shows as a second copy. A real VM has claims, and does not wait.
+
    Safety: at most one host runs the VM. No host that can be reached need know of one that joined, or came back from a
    fence, after the copy was made. So a copy on such a host is not counted if the store has since heard every host that it
    has in service, or if that host came back and started its own VM.

@@ -225,6 +225,22 @@ def test_the_model_of_lost_records_takes_its_rare_steps(search, steps, bounds):
     assert result.failure == "reached", result.output
 
 
+# Nothing waits for a majority, a rollback need have no witness, and an operator may recover a VM that runs.
+NO_VOTERS = ("WRITES=0", "NO_MAJORITY", "FEW_WITNESSES", "WITNESSES_FENCED_FIRST", "FALSE_WORD")
+
+
+@pytest.mark.parametrize("bounds", ["WIPES=1", "PROGRESS KNOWN=2", "LIAR OVERRULES=1"])
+def test_with_claims_that_outrank_records_a_vms_copies_need_no_voters(search, bounds):
+    result = search("generations", "CLAIMS", "CLAIM_OUTRANKS_RECORD", *NO_VOTERS, *bounds.split(), cycles=False)
+    assert result.exhaustive_and_clean, result.output
+
+
+@pytest.mark.parametrize("defines, failure", [("", "ran_twice"), ("CLAIMS WIPES=1", "ended_newest")])
+def test_with_less_than_that_they_do(search, defines, failure):
+    result = search("generations", *NO_VOTERS, *defines.split(), cycles=False)
+    assert result.failure == failure, result.output
+
+
 QUORUM_BOUNDS = {
     "a pair": "HOSTS=2",
     "a pair, with migrations": "HOSTS=2 WITNESSED_MIGRATIONS",
@@ -328,6 +344,28 @@ def test_claims_keep_one_copy_running_whatever_the_records_say(search, bounds):
 )
 def test_each_weakening_of_claims_is_caught_and_the_rare_steps_are_taken(search, mistake, bounds, failure):
     result = search("claims", *mistake.split(), *CLAIM_BOUNDS[bounds].split(), cycles=False)
+    assert result.failure == failure, result.output
+
+
+def test_a_journal_loses_no_confirmed_write_whoever_is_claimed(search):
+    result = search("journal", cycles=False)
+    assert result.exhaustive_and_clean, result.output
+
+
+@pytest.mark.parametrize(
+    "mistake, failure",
+    [
+        ("NO_LOOK", "lost_write"),
+        ("READS_DO_NOT_LOOK", "lost_write"),
+        ("NO_SEARCH_OF_GAP", "lost_write"),
+        ("KEEPS_JOURNAL_ACROSS_GAP", "lost_write"),
+        ("ARRIVAL_IN_ANY_CLAIM", "lost_write"),
+        ("MOVES_IN_DOUBT", "lost_write"),
+        ("WITNESS", "witnessed"),
+    ],
+)
+def test_each_weakening_of_the_journal_is_caught(search, mistake, failure):
+    result = search("journal", mistake, cycles=False)
     assert result.failure == failure, result.output
 
 

@@ -68,12 +68,47 @@ class ClaimantTest : public testing::Test {
   Host c{files, {.name = "c", .run = 30}, 3};
 };
 
+TEST_F(ClaimantTest, ACopyThatARecordHasPassedIsUpheldUntilAFreshReadLeavesItOut) {
+  share();
+  a.claimant.set_disputed(true);
+  EXPECT_EQ(a.claimant.is_upheld(), std::nullopt);
+  a.try_to(Need::kNothing);
+  EXPECT_EQ(a.claimant.is_upheld(), true);
+  ASSERT_TRUE(b.try_to(Need::kRun));
+  a.try_to(Need::kNothing);
+  EXPECT_EQ(a.claimant.is_upheld(), false);
+}
+
 TEST_F(ClaimantTest, ASecondCopyStartsOnlyOnceTheFirstHasEnded) {
   EXPECT_FALSE(b.try_to(Need::kStart));
   EXPECT_THAT(b.claimant.obstacle().why(), HasSubstr("baton host fence a --run 10"));
   a.lose_process();
   EXPECT_TRUE(b.try_to(Need::kStart));
   EXPECT_EQ(b.claimant.obstacle().why(), "");
+}
+
+TEST_F(ClaimantTest, AnArrivalIsOnlyInTheClaimThatTakesTheVmOver) {
+  share();
+  b.try_to(Need::kArrive);
+  EXPECT_EQ(a.claimant.own_number(), 2);
+  EXPECT_EQ(b.claimant.own_number(), 0);
+  b.claimant.set_arrival("state");
+  ASSERT_TRUE(b.try_to(Need::kRun));
+  EXPECT_THAT(files.at("vms/db/3"), HasSubstr("state"));
+
+  c.try_to(Need::kReceive);
+  b.try_to(Need::kShare, *c.claimant.receiver());
+  ASSERT_TRUE(b.try_to(Need::kRun));
+  EXPECT_THAT(files.at("vms/db/4") + files.at("vms/db/5"), testing::Not(HasSubstr("state")));
+}
+
+TEST_F(ClaimantTest, AnArrivalIsLeftOutOnceAnotherCopyHasHadTheVm) {
+  share();
+  b.claimant.set_arrival("state");
+  ASSERT_TRUE(a.try_to(Need::kRun));
+  a.lose_process();
+  ASSERT_TRUE(b.try_to(Need::kRun));
+  EXPECT_FALSE(b.claimant.holds_arrival());
 }
 
 TEST_F(ClaimantTest, OfTwoThatRaceForAFreeClaimOneIsRefused) {

@@ -25,6 +25,8 @@ class EtcdProxy : etcdserverpb::KV::Service, etcdserverpb::Maintenance::Service,
   // How many of the next responses that hold events are dropped.
   std::atomic<int> to_lose = 0;
   std::atomic<bool> denies_status = false;
+  // In etcd's index, to answer Range calls.
+  std::atomic<int64_t> keys_walked = 0;
 
  private:
   using Context = grpc::ServerContext;
@@ -33,7 +35,9 @@ class EtcdProxy : etcdserverpb::KV::Service, etcdserverpb::Maintenance::Service,
 
   grpc::Status Range(Context* context, const etcdserverpb::RangeRequest* request,
                      etcdserverpb::RangeResponse* response) override {
-    return etcdserverpb::KV::Stub{etcd_}.Range(onward(context).get(), *request, response);
+    grpc::Status status = etcdserverpb::KV::Stub{etcd_}.Range(onward(context).get(), *request, response);
+    keys_walked += response->count();
+    return status;
   }
 
   grpc::Status Txn(Context* context, const etcdserverpb::TxnRequest* request,

@@ -176,7 +176,7 @@ def test_a_backup_restores_batons_keys_and_no_others(etcd, start_cluster, tmp_pa
     eventually(
         lambda: cluster.json("vm", "show", "db", "--timeout", "2m")["host"] == "host-1", "the record to be right"
     )
-    cluster.run("vm", "write", "db", 1, 1)
+    cluster.managed_write("host-1", "db", 1, 1)
     assert "theirs" in etcd.ctl("get", "/teams/other/kept")
 
 

@@ -114,9 +114,21 @@ class Cluster:
         """Waits for the VM to run."""
         return int(self.run("vm", "read", vm, slot, "--timeout", "2m").stdout)
 
-    def await_metric(self, line):
-        page = f"http://{self.flag('controller-0', '--metrics')}/metrics"
-        eventually(lambda: line in urllib.request.urlopen(page, timeout=PATIENCE_S).read().decode().splitlines(), line)
+    def managed_write(self, host, vm, slot, value):
+        """A guest's write needs only its storage. This also waits for its agent, its record and the store."""
+        self.await_metric("baton_host_attached 1", host)
+        assert self.await_state("vm", vm, "RUNNING", "MIGRATING")["host"] == host
+        eventually(lambda: self.run("vm", "set", vm, "--priority", 1, status=None).returncode == 0, "a change")
+        self.run("vm", "write", vm, slot, value, "--timeout", "2m")
+
+    def await_metric(self, line, program="controller-0"):
+        page = f"http://{self.flag(program, '--metrics')}/metrics"
+
+        def is_shown():
+            with contextlib.suppress(OSError):
+                return line in urllib.request.urlopen(page, timeout=PATIENCE_S).read().decode().splitlines()
+
+        eventually(is_shown, line)
 
     def ask_guest(self, host, vm, request, within_s=30):
         """The answer on the guest's socket, or None if there is none."""

@@ -97,20 +97,24 @@ def await_position_on_disk(cluster, host):
 
 
 def start_with_a_write(start_cluster):
-    """A cluster of three members, whose VM has had a write confirmed."""
+    """A cluster of three members, which has confirmed a VM, a change to it, and its write."""
     cluster = start_cluster("--store-members", "3", "--hosts", "1")
     await_serving(cluster, *MEMBERS)
     cluster.run("vm", "create", "db", *SMALL)
     cluster.run("vm", "write", "db", 1, 111)
+    cluster.run("vm", "set", "db", "--group", "kept")
     return cluster
 
 
 def assert_store_works_and_remembers(cluster):
-    """The host crashes first, so that the earlier write has to come from the store."""
-    cluster.run("vm", "write", "db", 2, 222, "--timeout", "2m")
+    """The host and the controller start again, so that only the store can have the VM's record."""
+    cluster.managed_write("host-0", "db", 2, 222)
     cluster.crash("host-0")
+    cluster.kill("controller-0", signal.SIGTERM)
     cluster.run("up")
     assert [cluster.run("vm", "read", "db", key, "--timeout", "2m").stdout for key in (1, 2)] == ["111\n", "222\n"]
+    policy = cluster.json("vm", "show", "db", "--timeout", "2m")["policy"]
+    assert (policy["group"], policy["priority"]) == ("kept", 1)
 
 
 @contextlib.contextmanager

@@ -421,6 +421,17 @@ def test_a_kill_of_one_guests_process_excuses_the_restart_of_no_other(kind):
     assert of_promise_2(restarting_on_its_source(real_guest()).fault(kind, ["new-1"], 2.46, 2.46, **VM))
 
 
+def test_storage_that_hangs_excuses_only_a_real_guests_pause_and_only_its_own_length_as_lost_time():
+    def rules_broken(story, kind, began):
+        violations = story.pausing(1300).fault(kind, ["storage"], began, 2.48).summary()["violations"]
+        return {each.partition(":")[0] for each in violations}
+
+    assert rules_broken(real_guest(), "pause", 1.3) == set()
+    assert rules_broken(real_guest(), "pause", 2.4) == {"guest lost"}
+    assert rules_broken(real_guest(), "cut_off", 1.3) == {"promise 5", "guest lost"}
+    assert rules_broken(Story(), "pause", 1.3) == {"promise 5", "guest lost"}
+
+
 def test_a_real_guests_blackout_is_the_longest_wait_of_its_migration_and_no_connection_may_break():
     story = real_guest().add("waited long ago", 0.9, **VM, t_call=0.1).add("waited", 2.55, **VM, t_call=2.41)
     assert story.summary()["ok"] and story.summary()["blackout_ms"]["max"] == pytest.approx(140)

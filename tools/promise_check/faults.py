@@ -1,6 +1,7 @@
-"""What goes wrong, and what a truthful operator does about it. A node has one fault at a time, beside any cuts."""
+"""What goes wrong, and what a truthful operator does about it. A node has one fault at a time, beside cuts and mounts."""
 import contextlib
 import os
+import random
 import subprocess
 import threading
 import time
@@ -21,8 +22,10 @@ WEIGHTS = {
     "retire": 1,
     "blackout": 1,
     "cut_controller": 2,
+    "cut_storage": 3,
+    "break_disk_calls": 2,
 }
-LOSSES = ["restore", "rollback", "wrong_store", "earlier_journal"]
+LOSSES = ["restore", "rollback", "wrong_store"]
 # The plurals come again and again.
 LASTING = ["frozen", "cut", "crashes", "freezes", "cuts"]
 RACKS = ["rack-0", "rack-1", "rack-2"]
@@ -43,6 +46,7 @@ class Faults:
     def __init__(self, site, operator, without):
         self.site, self.operator, self.without = site, operator, without
         self.locks, self.store_disks = {node: threading.Lock() for node in IP}, threading.Lock()
+        self.mounts = {host: threading.Lock() for host in HOSTS}
         self.killed_at, self.restored = dict.fromkeys(IP, 0), threading.Event()
         self.backups, self.spare_disks, self.away = [], None, min(site.off, default=None)
         if self.away:
@@ -74,7 +78,7 @@ class Faults:
             kind, group = rng.choices(list(kinds), kinds.values())[0], rng.choice(
                 [HOSTS] * 3 + [CONTROLLERS, STORES, STORES]
             )
-            on_host = group is HOSTS or kind in ("kill_vm", "freeze_vm", "retire")
+            on_host = group is HOSTS or kind in ("kill_vm", "freeze_vm", "retire", "cut_storage", "break_disk_calls")
             nodes = [self.aim(rng) if on_host else rng.choice(group)]
             if kind == "cut_controller":
                 nodes = [rng.choice(CONTROLLERS)]
@@ -136,10 +140,36 @@ class Faults:
         self.site.held_up.remove(node)
         self.site.cut(pairs, heal=True)
 
+    def cut_storage(self, rng: random.Random, seconds: float, host: str) -> None:
+        """From that host or from all, whatever else happens to them meanwhile."""
+        hosts = [each for each in rng.choice([[host], [host], HOSTS]) if self.mounts[each].acquire(blocking=False)]
+        began = now()
+        for each in hosts:
+            self.site.unmount_storage(each)
+        time.sleep(seconds)
+        for each in hosts:
+            self.site.mount_storage(each)
+            self.mounts[each].release()
+        self.site.note("no_storage", t0=began, hosts=hosts)
+
+    def break_disk_calls(self, rng: random.Random, seconds: float, host: str) -> None:
+        """Keeps killing or stopping each baton-disk, so that calls end with no outcome, or take effect late."""
+        number, end, hit = rng.choice([SIGKILL, SIGSTOP]), now() + seconds, set()
+        while now() < end:
+            for pid in self.site.pids(host):
+                with contextlib.suppress(OSError):
+                    if Path(f"/proc/{pid}/comm").read_text() == "baton-disk\n":
+                        os.kill(pid, number)
+                        hit.add(pid)
+            time.sleep(rng.uniform(0, 0.3))
+        self.site.signal(hit, SIGCONT)
+
     def blackout(self, rng, seconds, *nodes):
         self.killed_at.update(dict.fromkeys(nodes, now()))
         self.site.power_off(*nodes)
+        began = now()
         time.sleep(seconds)
+        self.site.note("blackout", t0=began, nodes=nodes)
         self.site.start(*rng.sample(nodes, len(nodes)))
 
     def power_off(self, rng, seconds, node):
@@ -201,13 +231,13 @@ class Faults:
         self.site.start(host)
 
     def lose_records(self, rng):
-        """Takes backups, restores them, swaps the store's disks, and goes round a VM's earlier journals."""
+        """Takes backups, restores them, and swaps the store's disks."""
         while time.sleep(rng.uniform(1, 6)) or (began := now()) < self.site.storm_ends:
             what = rng.choice(["backup", "backup", *LOSSES]) if self.backups else "backup"
             if what == "backup" and self.site.baton("cluster", "backup", f"{TOP}/{began}", *STORE) == 0:
                 self.backups.append(began)
             elif what not in ("backup", *self.without):
-                with self.store_disks, self.holding([] if "journal" in what else STORES, 60):
+                with self.store_disks, self.holding(STORES, 60):
                     up = [
                         host["name"] for host in self.operator.look("ListHosts", now()) or [] if host["state"] == "UP"
                     ]
@@ -266,31 +296,6 @@ class Faults:
         sh(f"cd {TOP}; for m in store-?; do rm -rf $m/data; mv $m/right $m/data; done")
         self.site.note("wrong_store", t0=began)
         self.site.start(*STORES)
-
-    def earlier_journal(self, rng, up):
-        """One --earlier-journal more than there are such journals must bring back all that the VM had."""
-        for vm in [vm for vm in self.operator.look("ListVms", now()) or [] if vm["state"] == "RUNNING"]:
-            if 0 < vm["earlier_journals"] < 4 and vm["id"] not in self.operator.deleted and rng.random() < 0.5:
-                with self.operator.judging:
-                    return self.go_round(rng, vm)
-
-    def go_round(self, rng, vm):
-        def views():
-            listed = self.operator.look("ListVms", now()) or []
-            return [each for each in listed if each.get("id") == vm["id"] and each["state"] != "UNRECORDED"]
-
-        began, left, sure = now(), vm["earlier_journals"] + 1, True
-        for view in (view for _ in range(20) for view in views()):
-            request = {"names": [vm["name"]], "etags": [view["etag"]], "earlier_journal": True}
-            # A colleague has seen the same, and does the same. That must count once.
-            statuses = {self.operator.change(rng, "RecoverVms", 40, **request) for _ in range(2)}
-            left, sure = left - ("OK" in statuses), sure and statuses <= {"OK", "FAILED_PRECONDITION"}
-            if not left or not sure:
-                break
-            time.sleep(rng.choice([0, 0.5, 1]))
-        # Until the VM runs from that journal, a restore could undo the last step.
-        back = any(view["state"] == "RUNNING" for _ in range(40) for view in views())
-        self.site.note("round", t0=began, id=vm["id"], whole=sure and not left and back)
 
     def lull(self, rng, last):
         """Between storms all must settle, but for what names a host that stays off. That may last another storm."""

@@ -19,7 +19,8 @@ STORES = [f"store-{i}" for i in range(3)]
 IP = {node: f"10.7.{i}.2" for i, node in enumerate(STORES + CONTROLLERS + HOSTS)}
 VM_SLOTS = 7
 TOP = "/run/site"  # A tmpfs that only this run sees.
-STORAGE = f"{TOP}/storage"  # The guests'. No fault touches it.
+# Where each host has the guests' storage, which it reaches by a link. A path may have {host} in it.
+STORAGE = os.path.abspath(os.environ.get("PROMISE_CHECK_STORAGE", f"{TOP}/storage"))
 STORE = ["--store", ",".join(f"{IP[s]}:7420" for s in STORES), "--store-certs", f"{TOP}/pki/store-client-all"]
 API = ",".join(f"{IP[c]}:7400" for c in CONTROLLERS)
 
@@ -45,7 +46,7 @@ def command(node, cluster="site"):
             "--run-dir",
             f"{home}/run",
             "--storage-dir",
-            STORAGE,
+            f"{home}/storage",
             "--machine-root",
             home,
             "--slots",
@@ -92,7 +93,10 @@ class Site:
                 f"echo {uuid.uuid4()} > {TOP}/{node}/sys/class/dmi/id/product_uuid; : > {out}/{node}.log"
             )
         sh(f"for role in store-client operator viewer; do baton certs --dir {TOP}/pki --role $role all; done")
-        sh(f"mkdir {STORAGE}; baton storage create {STORAGE} --cluster-id site")
+        storage = STORAGE.format(host=HOSTS[0])
+        sh(f"mkdir -p {storage}; baton storage create {storage} --cluster-id site")
+        for host in HOSTS:
+            self.mount_storage(host)
         self.node_of_net = {os.stat(f"/run/netns/{node}").st_ino: node for node in IP}
         subprocess.run([*command(STORES[0]), "--create"], check=True, capture_output=True)
         self.off.update(IP)
@@ -146,6 +150,12 @@ class Site:
                 self.programs[node] = subprocess.Popen(
                     command(node, cluster), stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
                 )
+
+    def mount_storage(self, host: str) -> None:
+        os.symlink(STORAGE.format(host=host), f"{TOP}/{host}/storage")
+
+    def unmount_storage(self, host: str) -> None:
+        os.unlink(f"{TOP}/{host}/storage")
 
     def serves(self, member):
         """The runbook's sign that a member of the store has been rebuilt since it last started."""

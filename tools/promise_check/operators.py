@@ -1,5 +1,6 @@
 """Operators who tell only the truth, but whose calls come late and twice; and callers who have no right to call."""
 import itertools
+import re
 import threading
 import time
 from pathlib import Path
@@ -225,18 +226,21 @@ class Operator:
             self.cancel_and_delete(rng, vm)  # A restore has brought it back.
         elif (vm["state"] == "MISSING" or "majority" in advice) and no_host_is_away and not copies:
             return self.word(id, True, rng, "RecoverVms", names=[name], etags=[vm["etag"]])
+        elif fence := re.search(r"holds the claim.*`baton (host fence (\S+) --run \d+ --powered-off)`", advice):
+            # The store has lost that run, so a fence of the one that it lists does not free the claim.
+            return fence[2] in self.site.off and self.site.baton(*fence[1].split()) == 0
 
     def fence_those_that_are_off(self, rng):
         for host in self.look("ListHosts", now()) or []:
             if host["name"] in self.site.off:
                 self.change(rng, "FenceHost", 1, name=host["name"], run=host["run"], etag=host["etag"])
 
-    def word(self, id, may_lose_writes, rng, method, **request):
+    def word(self, id, may_restart, rng, method, **request):
         began, key = now(), f"word-{next(self.keys)}"
         status = self.change(rng, method, **request, idempotency_key=key)
         answered = now()
         if status == "FAILED_PRECONDITION":  # It may wait for a host that has not reported since the restore.
             self.fence_those_that_are_off(rng)
-        if may_lose_writes:
+        if may_restart:
             self.site.note("word", t0=began, t1=answered, id=id, key=key)
         return status in ("OK", *UNKNOWN)

@@ -6,12 +6,14 @@ import collections
 import itertools
 import json
 import math
+from collections.abc import Iterator
 
-from .machines import VM_SLOTS
+from .machines import HOSTS, VM_SLOTS
 
 RULES = {}
 OVER = ("COMPLETED", "RELOCATED", "FAILED", "FINISHED", "INCOMPLETE", "CANCELLED", "OUTCOME_LOST")
 STATUSES = ("OK", "INVALID_ARGUMENT", "NOT_FOUND", "ALREADY_EXISTS", "FAILED_PRECONDITION", "RESOURCE_EXHAUSTED")
+UNSURE = ("UNKNOWN", "MISSING", "DELETING")
 UNKNOWN = ("UNAVAILABLE", "DEADLINE_EXCEEDED")
 
 
@@ -40,7 +42,8 @@ class Record:
             e for e in self.of["deleting"] if self.may_have_acted("etag", e["etag"], self.calls["DeleteVm"])
         ]
         self.words = [e for e in self.of["word"] if self.may_have_acted("idempotency_key", e["key"], self.changes)]
-        self.words += self.of["round"] + list(self.creations_after_a_loss())
+        self.creations = list(self.creations_after_a_loss())
+        self.words += self.creations
         stats, gone = grouped(self.of["stat"], lambda stat: stat["pid"]), {e["pid"]: e for e in self.of["gone"]}
         killed = {pid: event["t0"] for event in reversed(self.of["killed"]) for pid in event["pids"]}
         never = {"t0": math.inf, "t1": math.inf}
@@ -81,7 +84,7 @@ class Record:
         for call in self.calls["CreateVm"]:
             first = self.tries[call["request"]["idempotency_key"]][0]
             if call["status"] in ("OK", *UNKNOWN) and not self.calm(first["t0"], call["t1"]):
-                yield {**call, "ev": "creation", "id": call["request"]["spec"]["behaviour"]["seed"], "whole": False}
+                yield {**call, "ev": "creation", "id": call["request"]["spec"]["behaviour"]["seed"]}
 
     def answered(self, method):
         return [call for call in self.calls[method] if call["status"] == "OK"]
@@ -129,11 +132,7 @@ def no_copy_is_ended_without_cause(r):
     ordered = {pid for event in r.of["ending"] for pid in event["pids"]}
     for copy in [copy for copy in r.copies if copy["runs"] and copy["gone"]["t1"] < copy["killed"]]:
         gone = copy["gone"]["t1"]
-        orders = [
-            e
-            for e in r.deletions + r.of["round"]
-            if e["id"] == copy["id"] and e["t0"] < gone and (e["ev"] == "deleting" or copy["t0"] < e["t1"] + 1)
-        ]
+        orders = [e for e in r.deletions if e["id"] == copy["id"] and e["t0"] < gone]
         heirs = [
             heir
             for heir in r.named[copy["vm"]]
@@ -147,40 +146,31 @@ def no_copy_is_ended_without_cause(r):
 
 
 def firm_spans(r, id, ops):
-    """For each stretch of a VM's life between two words that may cost it writes: the times whose answers still bind."""
+    """The stretches of time between the creations of a VM anew. No restore or operator's word may cost it a write."""
     confirmed = [op for op in ops if op["request"].startswith("write") and op["answer"] == "ok"]
-    stretches, spans, start = [], [], 0
-    for word in sorted((e for e in r.words if e["id"] == id), key=lambda e: e["t0"]):
-        stretches.append(spans + [(start, word["t0"])])
-        back_to = word["t0"] if word.get("whole", True) else 0
-        # Only if the VM has confirmed no write since a restore may it go back, and then no further than that backup.
-        for loss in reversed(r.losses if word["ev"] == "word" else []):
-            if loss["t0"] < back_to and not any(loss["t1"] < op["t0"] and op["t1"] < back_to for op in confirmed):
-                back_to = loss["back_to"]
-        then = next(each for each in stretches if each[-1][1] >= back_to)
-        spans = [(t0, min(t1, back_to)) for t0, t1 in then]
-        start = next((op["t0"] for op in confirmed if op["t0"] > word["t1"]), math.inf)
-    return stretches + [spans + [(start, math.inf)]]
+    start = 0
+    for creation in sorted((e for e in r.creations if e["id"] == id), key=lambda e: e["t0"]):
+        yield start, creation["t0"]
+        start = next((op["t0"] for op in confirmed if op["t0"] > creation["t1"]), math.inf)
+    yield start, math.inf
 
 
-@rule(21, 1, 2, 3, 15, 22, 60, 61, 64, 65)
+@rule(21, 1, 2, 3, 15, 22, 61, 64, 102)
 def slots_are_linearizable(r):
     """Values are unique, so a slot is linearizable unless each of two values was seen before the other was last."""
     for id, ops in grouped(r.of["guest"], lambda op: op["id"]).items():
-        for spans in firm_spans(r, id, ops):
+        for start, end in firm_spans(r, id, ops):
             slots = collections.defaultdict(lambda: {"0": {"began": -1, "first": 0, "last": 0}})
             for op in [op for op in ops if op["request"] != "audit" and op["answer"] != "error not-running"]:
                 verb, slot, *value = op["request"].split()
-                firm = (op["answer"] or "").startswith("ok") and any(
-                    t0 < op["t0"] and op["t1"] < t1 for t0, t1 in spans
-                )
+                firm = (op["answer"] or "").startswith("ok") and start < op["t0"] and op["t1"] < end
                 if verb == "write":
                     slots[slot].setdefault(value[0], {"first": math.inf, "last": 0})["began"] = op["t0"]
                 if firm:
                     seen = slots[slot].setdefault((value or op["answer"].split())[-1], {"first": math.inf, "last": 0})
                     seen.update(first=min(seen["first"], op["t1"]), last=max(seen["last"], op["t0"]))
             for slot, values in slots.items():
-                for value, seen in [(value, seen) for value, seen in values.items() if seen["last"] > spans[-1][0]]:
+                for value, seen in [(value, seen) for value, seen in values.items() if seen["last"] > start]:
                     rivals = [
                         other
                         for other, its in values.items()
@@ -190,6 +180,19 @@ def slots_are_linearizable(r):
                         f"slot {slot} of VM {id} held {value} from {seen['first']:.2f} until {seen['last']:.2f}; "
                         f"it was written at {seen.get('began')}, and {rivals[:3]} came between"
                     )
+
+
+@rule(101)
+def guests_need_no_control_plane(r: Record) -> Iterator[tuple[bool, str]]:
+    """While every controller or the whole store is away, writes are confirmed. Other faults may hit some guests."""
+    blackouts = [event for event in r.of["blackout"] if not set(event["nodes"]) & set(HOSTS)]
+    for away in blackouts + r.of["wrong_store"] + r.losses:
+        asked = [op for op in r.of["guest"] if away["t0"] < op["t0"] < away["t1"] - 1]
+        writes = [op for op in asked if op["request"].startswith("write")]
+        has_storage = not any(cut["t0"] < away["t1"] and away["t0"] < cut["t1"] for cut in r.of["no_storage"])
+        if has_storage and len({op["id"] for op in asked}) > VM_SLOTS:
+            held = any(op["answer"] == "ok" and op["t1"] < away["t1"] for op in writes)
+            yield held, f"no write was confirmed during {away}"
 
 
 @rule(14)
@@ -279,7 +282,9 @@ def answers_never_go_back(r):
     """Between restores, no controller shows an older epoch or state than any has shown, or another outcome."""
     rank = {"QUEUED": 0, "RUNNING": 1, "PAUSED": 1, "CLEANING_UP": 2}
     recorded = [(call, vm) for call, vm in r.listed("ListVms") if vm["state"] != "UNRECORDED"]
-    vms = grouped(recorded, lambda seen: (seen[1]["id"], seen[1]["earlier_journals"]))  # An adoption counts anew.
+    # A record from before a restore takes the epoch of the copy that it follows. An operator's adoption is in the etag.
+    recorded = [(call, vm) for call, vm in recorded if vm["state"] not in UNSURE or r.calm(0, call["t1"])]
+    vms = grouped(recorded, lambda seen: (seen[1]["id"], *seen[1]["etag"].split("-")[:2]))
     for name, seen in [*r.sightings.items(), *vms.items()]:
         for (a, was), (b, now) in [pair for gap in (1, 3) for pair in zip(seen, seen[gap:])]:
             if a["t1"] < b["t0"] and r.calm(a["t0"], b["t1"]):
@@ -417,7 +422,7 @@ def empty_means_empty(r):
         yield not found, f"at {call['t1']:.2f} {call['controller']} called {host['name']} safe, with {found}"
 
 
-@rule(47, 3, 46, 50)
+@rule(47, 3, 46, 50, 60)
 def vms_come_and_go_as_asked(r):
     """A VM is listed from its creation until its deletion, and its name is not free while it has a process."""
     for made in r.answered("CreateVm"):
@@ -444,7 +449,7 @@ def guests_answer_soon_after_the_last_heal(r):
     for before, lull in itertools.pairwise(r.of["begin"] + r.of["settled"]):
         heals = [e["t1"] for e in r.of["heal"] + r.of["wrong_store"] if before["t1"] < e["t1"] < lull["t1"]]
         if heals and not lull["away"] and r.calm(before["t0"], lull["t1"]):
-            healed, spared = max(heals), {e["id"] for e in r.deletions + r.of["round"]}
+            healed, spared = max(heals), {e["id"] for e in r.deletions}
             for id in [id for id in lull["ids"] if made.get(id, math.inf) < healed and id not in spared]:
                 after = min([lull["t1"]] + [op["t1"] for op in answers[id] if op["t1"] > healed]) - healed
                 yield after < 3.3, f"VM {id} answered {after:.1f} s after the last fault healed at {healed:.2f}"

@@ -6,7 +6,7 @@ import os
 
 from . import CannotRun, history, reference, results, schema
 from .fleet import Fleet, Paths
-from .machine import delay, emulators, linux, power_panel, sandbox, wall_clock
+from .machine import delay, emulators, linux, power_panel, sandbox, shared_storage, wall_clock
 from .machine.cores import Cores, confined_to
 from .machine.network import Fabric, Loopback
 from .real_guests import setup as real_guests
@@ -37,11 +37,11 @@ def launch(plan, programs, out, alongside=None):
 
 
 def _needs_namespaces(plan):
-    """For capping, delaying or breaking real links, and for the loop mounts of disks that lose power."""
+    """For capping, delaying or breaking real links, and for the mounts of disks and storage that fail."""
     workload = plan.workload
     capped = any(host.group.link_mbit or workload.network.rack_uplink_mbit for host in plan.real_hosts)
     on_real_nodes = [fault for fault in workload.faults if plan.real_hosts or fault.target in schema.CONTROL_TARGETS]
-    emulated = bool(plan.real_guests) or capped or delay.is_needed(workload.network)
+    emulated = bool(plan.real_guests) or capped or delay.is_needed(workload.network) or workload.fails_storage
     return emulated or any(fault.kind in (*schema.NETWORK_FAULTS, "power_loss") for fault in on_real_nodes)
 
 
@@ -55,6 +55,8 @@ def _check_machine(plan, programs):
             raise CannotRun(f"fence_after_s needs {', '.join(tools)}; run scripts/install fencing")
     if missing := [name for name in needed if not os.access(programs / name, os.X_OK)]:
         raise CannotRun(f"{programs} lacks {', '.join(missing)}; run scripts/build")
+    if plan.workload.fails_storage:
+        shared_storage.check_machine()
     if plan.real_guests:
         real_guests.check_machine(programs)
     state = sum(vm.nonzero_bytes for vm in plan.real_vms)

@@ -136,6 +136,8 @@ def _check_faults(workload, hosts):
             destroyed += fault.times if fault.every_s and fault.times else 1
         if fault.target in schema.CONTROL_TARGETS and (problem := _control_problem(workload, fault, destroyed)):
             raise Invalid(path, f"the kind {fault.kind!r} {problem}")
+        if fault.target == schema.STORAGE and all(group.hollow for group in workload.hosts):
+            raise Invalid(path, "hollow hosts have no shared storage")
         if fault.kind == "hang_device" and not any(_has_device_processes(group, hosts) for group in workload.vms):
             raise Invalid(f"faults.{i}.kind", "hang_device needs a VM with devices that is neither packed nor hollow")
         if fault.kind in schema.GUEST_KILLS and not any(group.backend == "qemu" for group in workload.vms):
@@ -159,6 +161,8 @@ def _control_problem(workload, fault, destroyed):
     """Why no service could pass with this fault of its controllers or its store, if that is so."""
     members = workload.store_members
     disks_lost = {"store": destroyed if fault.kind == "destroy" else 1, "store_all": members}.get(fault.target, 0)
+    if fault.target == schema.STORAGE and fault.kind not in ("pause", "cut_off"):
+        return "cannot strike the storage, which takes only pause and cut_off"
     if fault.kind in ("corrupt", *schema.PROCESS_FAULTS):
         return "strikes a migration, so it needs a host"
     if fault.kind in schema.DISK_LOSSES and 2 * disks_lost > members:

@@ -113,6 +113,8 @@ class Plan:
         """From each drained host to the hosts that are never drained, in turn; if there are none, to any other."""
         drains = [action for action in self.workload.actions if isinstance(action, schema.Drain)]
         sources = {host.name: host for drain in drains for host in self.hosts_of(drain.drain, drain.hosts)}
+        rollouts = [action for action in self.workload.actions if isinstance(action, schema.Rollout)]
+        sources |= {host.name: host for rollout in rollouts for host in self.hosts_of(rollout.rollout)}
         others = [host for host in self.real_hosts if host.name not in sources] or self.real_hosts
         turns = itertools.cycle(others)
         for source in sources.values():

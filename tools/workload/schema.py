@@ -24,7 +24,8 @@ DISK_LOSSES = ("old_disk", "empty_disk", "destroy")
 HOST_TARGETS = ("any", *ROLES)
 CONTROLLER_TARGETS = ("controller", "planner", "controller_all")
 STORE_TARGETS = ("store", "store_all")
-CONTROL_TARGETS = (*CONTROLLER_TARGETS, *STORE_TARGETS)
+STORAGE = "storage"
+CONTROL_TARGETS = (*CONTROLLER_TARGETS, *STORE_TARGETS, STORAGE)
 # Tenants' goodput before a drain is measured over this long, after they have had a second to reach their rate.
 TENANT_BASELINE_S = 2
 TENANT_WARM_UP_S = TENANT_BASELINE_S + 1
@@ -251,6 +252,10 @@ class Workload:
     @property
     def steps_clocks(self):
         return any(fault.kind == "clock_step" for fault in self.faults)
+
+    @property
+    def fails_storage(self) -> bool:
+        return any(fault.target == STORAGE for fault in self.faults)
 
     @property
     def restores(self):

@@ -31,15 +31,10 @@ Answer audit(Machine& machine) {
           to_hex(machine.state().audit())};
 }
 
-// Nothing that a client is told may be lost, so it is told only once every input so far is in the journal.
-Answer once_durable(Machine& machine, std::string line) {
-  machine.journal().hurry(now());
-  return {std::move(line), machine.fold().sequence()};
-}
-
 }  // namespace
 
-Answer answer_guest_request(const std::string& request, Machine* machine, const handover::Source* source) {
+Answer answer_guest_request(const std::string& request, Machine* machine, journal::Journal* journal,
+                            const handover::Source* source) {
   std::istringstream words(request);
   std::string verb;
   words >> verb;
@@ -56,11 +51,12 @@ Answer answer_guest_request(const std::string& request, Machine* machine, const 
   }
   if (!source || !machine->running()) return {"error not-running"};
   if (verb == "audit") return audit(*machine);
+  // Nothing that a client is told may be lost or out of date, so a read waits for the journal too.
   if (verb == "read") {
-    return once_durable(*machine, "ok " + std::to_string(machine->state().memory().read_slot(static_cast<int>(slot))));
+    return {"ok " + std::to_string(machine->state().memory().read_slot(static_cast<int>(slot))), journal->ask()};
   }
   machine->apply(make_input(wire::Input::WRITE, slot, value));
-  return once_durable(*machine, "ok");
+  return {"ok", journal->ask()};
 }
 
 }  // namespace baton::sim

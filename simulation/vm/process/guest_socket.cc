@@ -19,10 +19,10 @@ void GuestSocket::watch(hypervisor::Poller& poller) const {
   for (const Client& client : clients_) poller.watch(client.socket.get(), client.held ? 0 : POLLIN);
 }
 
-void GuestSocket::on_wake(const hypervisor::Poller& poller, uint64_t durable) {
+void GuestSocket::on_wake(const hypervisor::Poller& poller, uint64_t confirmed) {
   for (Client& client : clients_) {
     const bool alive = !poller.ready(client.socket.get()) || (!client.held && receive(client));
-    if (!alive || !serve(client, durable)) client.socket = {};
+    if (!alive || !serve(client, confirmed)) client.socket = {};
   }
   std::erase_if(clients_, [](const Client& client) { return !client.socket; });
   if (!poller.ready(listener_.get())) return;
@@ -38,8 +38,8 @@ bool GuestSocket::receive(Client& client) {
   return true;
 }
 
-bool GuestSocket::serve(Client& client, uint64_t durable) {
-  while (!client.held || client.held->needs_durable <= durable) {
+bool GuestSocket::serve(Client& client, uint64_t confirmed) {
+  while (!client.held || client.held->ticket <= confirmed) {
     if (client.held) {
       const std::string line = std::exchange(client.held, std::nullopt)->line + '\n';
       if (::send(client.socket.get(), line.data(), line.size(), MSG_NOSIGNAL) != std::ssize(line)) return false;

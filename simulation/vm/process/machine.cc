@@ -49,14 +49,12 @@ void Machine::place(const wire::Handover& point) {
   clock_.set_step(point.step());
   devices_due_ = clock_.time();
   state_.memory().assume(point.step());
-  journal_.emplace(fold_, epoch_, point.durable(), now());
 }
 
 wire::Handover Machine::handover() const {
   wire::Handover point;
   point.set_step(clock_.step());
   *point.mutable_fold() = fold_;
-  point.set_durable(journal_->durable());
   return point;
 }
 
@@ -174,7 +172,7 @@ void Machine::apply(std::span<const wire::Input> inputs) {
                               {"step", input.step()},
                               {"input", to_text(input)}});
     state_.fold_rules().add(fold_, input);
-    journal_->on_input(input, now());
+    recent_inputs_.add(input);
     if (input.kind() == wire::Input::CHECKPOINT || input.kind() == wire::Input::ARRIVAL) continue;
     if (input.kind() == wire::Input::WRITE) {
       state_.memory().write_slots(fold_);

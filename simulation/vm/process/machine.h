@@ -25,8 +25,7 @@ class Machine {
   DeviceBank& devices() { return devices_; }
   GuestClock& clock() { return clock_; }
   const wire::Fold& fold() const { return fold_; }
-  // Once it is placed.
-  JournalWriter& journal() { return *journal_; }
+  journal::Entry journal_entry(std::optional<uint64_t> from) const { return recent_inputs_.entry(fold_, from); }
   bool running() const { return clock_.running(); }
   // The kept digest, as of the devices' last replies.
   uint64_t digest() { return state_.memory().region().digest() + devices_.digest(); }
@@ -77,7 +76,7 @@ class Machine {
   wire::Mode mode_ = wire::STOP;
   Haste haste_ = Haste::kShortTurns;
   wire::Fold fold_;
-  std::optional<JournalWriter> journal_;
+  RecentInputs recent_inputs_;
   uint64_t generation_;
   // The guest's time when the devices are next told to catch up.
   Duration devices_due_{};

@@ -13,8 +13,11 @@ constexpr Duration kMostUnrecordedLoss = 100ms;
 
 }  // namespace
 
-Sender::Sender(Machine& machine, hypervisor::AgentLink& agent, bool arrived)
-    : machine_(machine), agent_(agent), release_windows_at_(arrived ? now() + kReleaseGrace : kNever) {}
+Sender::Sender(Machine& machine, hypervisor::AgentLink& agent, bool arrived, const journal::Journal* journal)
+    : machine_(machine),
+      agent_(agent),
+      journal_(journal),
+      release_windows_at_(arrived ? now() + kReleaseGrace : kNever) {}
 
 void Sender::open(uint64_t attempt, const vm::BeginPrecopy& begin) {
   attempt_ = attempt;

@@ -6,6 +6,7 @@
 
 #include "hypervisor/handover/source.h"
 #include "hypervisor/ipc/agent_link.h"
+#include "simulation/journal/journal.h"
 #include "simulation/vm/process/machine.h"
 #include "simulation/vm/state/schedule.h"
 
@@ -13,8 +14,8 @@ namespace baton::sim {
 
 class Sender final : public handover::Sender {
  public:
-  // The machine has just begun to run. `arrived`: a migration brought it.
-  Sender(Machine& machine, hypervisor::AgentLink& agent, bool arrived);
+  // The machine has just begun to run. `arrived`: a migration brought it. A real guest's devices have no journal.
+  Sender(Machine& machine, hypervisor::AgentLink& agent, bool arrived, const journal::Journal* journal = nullptr);
 
   // Runs the guest and its timers. Call it after each wake.
   void on_time(const handover::Source& source);
@@ -22,6 +23,7 @@ class Sender final : public handover::Sender {
 
   bool busy() const override { return !machine_.devices().idle(); }
   std::vector<uint32_t> hung() const override { return machine_.devices().hung(); }
+  std::string trouble() const override { return journal_ ? journal_->doubt() : ""; }
   vm::Devices take_statuses() override { return machine_.devices().take_statuses(); }
   Duration time_to_reach() const override { return model::time_to_reach(machine_.spec()); }
   Duration time_to_resume() const override { return model::time_to_resume(machine_.spec()); }
@@ -59,6 +61,7 @@ class Sender final : public handover::Sender {
 
   Machine& machine_;
   hypervisor::AgentLink& agent_;
+  const journal::Journal* journal_;
 
   // The present attempt, or the last.
   uint64_t attempt_ = 0;

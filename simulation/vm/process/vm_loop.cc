@@ -10,10 +10,12 @@
 namespace baton::sim {
 namespace {
 
-// A fresher checkpoint would save less replay than it costs the disk and the store.
+// A fresher checkpoint would save less replay than it costs the disk and the storage.
 constexpr Duration kCheckpointInterval = 30s;
 // The guest answers nobody meanwhile. A checkpoint that is put off is tried again at the VM's next turn.
 constexpr Duration kLongestWaitToCheckpoint = 100ms;
+// Some thousands of writes. A recovery reads one part, and each that is replaced leaves an empty file.
+constexpr Bytes kJournalPart = 256_KiB;
 
 Descriptor listen_for_clients(const Arguments& arguments) {
   return hypervisor::RunFolder(arguments.run_dir / arguments.vm.value).listen(hypervisor::kGuestSocket);
@@ -26,7 +28,8 @@ VmLoop::VmLoop(const Identity& identity, hypervisor::AgentLink& agent)
       agent_(agent),
       checkpoint_files_(identity.arguments.data_dir, identity.arguments.vm),
       guest_(listen_for_clients(identity.arguments), [this](const std::string& request) {
-        return answer_guest_request(request, machine_ ? &*machine_ : nullptr, handover_.source());
+        return answer_guest_request(request, machine_ ? &*machine_ : nullptr, journal_ ? &*journal_ : nullptr,
+                                    handover_.source());
       }) {}
 
 void VmLoop::run() {
@@ -39,7 +42,11 @@ void VmLoop::run() {
     }
 
     agent_.on_wake(poller_);
-    if (agent_.take_successor()) on_new_agent();
+    if (agent_.take_successor()) {
+      handover_.on_new_agent();
+      if (journal_) journal_->on_new_agent();
+      reported_trouble_.clear();
+    }
     for (vm::Command command; agent_.take(command);) on_command(command);
     if (agent_.take_loss() && !handover_.on_agent_lost()) return;
 
@@ -49,9 +56,12 @@ void VmLoop::run() {
     }
     // What a pause waits for goes out before any client is served.
     agent_.flush();
-    guest_.on_wake(poller_, sender_ ? machine_->journal().durable() : 0);
+    if (may_use_journal() && poller_.ready(storage_->finished_fd())) finish_journal_call();
+    guest_.on_wake(poller_, journal_ ? journal_->confirmed() : 0);
     if (checkpoint_ && machine_->running() && poller_.ready(checkpoint_->finished_fd())) finish_checkpoint();
-    if (may_append()) append_to_journal();
+    if (!may_use_journal()) continue;
+    begin_journal_call();
+    report_storage_trouble();
   }
 }
 
@@ -69,12 +79,23 @@ void VmLoop::sleep() {
   poller_.wake_by(handover_.next_wake());
   if (receiver_) poller_.wake_by(receiver_->next_wake());
   if (sender_) poller_.wake_by(sender_->next_wake(*handover_.source()));
-  if (may_append()) poller_.wake_by(machine_->journal().next_append());
+  if (may_use_journal()) {
+    poller_.watch(storage_->finished_fd());
+    poller_.wake_by(journal_->next_call_at());
+    if (reported_trouble_.empty()) poller_.wake_by(overdue_at_);
+  }
   poller_.wait();
 }
 
 void VmLoop::on_command(const vm::Command& command) {
   if (command.has_die()) std::raise(SIGKILL);
+  if (command.has_start() && !journal_) {
+    open_journal(command.start().identity());
+    journal_->recover(command.start());
+    start_ = command;
+    return start_once_recovered();
+  }
+  if (start_) return;
   handover_.on_command(command);
   if (!receiver_ || !sender_) return;
   // The VM has arrived. Its agent hears so before the receiver's threads are joined.
@@ -91,49 +112,67 @@ std::string VmLoop::boot(const vm::Start& start, Bytes promised) {
   check_room_for(start.spec(), promised, hypervisor::available_memory());
   VmState& state = machine_.emplace(identity_, start.spec(), start.epoch()).state();
   wire::Handover point;
-  *point.mutable_fold() = replay_journal(state.fold_rules(), start.journal());
+  *point.mutable_fold() = replay_journal(state.fold_rules(), *std::exchange(recovered_, std::nullopt));
   point.set_step(point.fold().step());
-  point.set_durable(point.fold().sequence());
 
   const bool loaded = load_checkpoint(checkpoint_files_.whole, point.fold(), state);
   if (!loaded) state.boot();
   state.become(point.step(), point.fold());
   machine_->place(point);
 
-  const char* from = loaded ? "checkpoint" : (start.first_boot() ? "boot" : "replay");
+  const char* from = loaded ? "checkpoint" : (start.first_boot() && point.fold().sequence() == 0 ? "boot" : "replay");
   machine_->run(from, wire::RUNNING);
-  sender_.emplace(*machine_, agent_, /*arrived=*/false);
+  sender_.emplace(*machine_, agent_, /*arrived=*/false, &*journal_);
   return from;
 }
 
 Receiver& VmLoop::receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) {
   check_room_for(receive.spec(), promised, hypervisor::available_memory());
   machine_.emplace(identity_, receive.spec(), receive.epoch());
+  open_journal(receive.identity());
   return receiver_.emplace(*machine_, agent_, attempt);
 }
 
 void VmLoop::arrive(uint64_t attempt) {
   machine_->run("migration", wire::RUNNING);
   machine_->apply(make_input(wire::Input::ARRIVAL, 0, attempt));
-  sender_.emplace(*machine_, agent_, /*arrived=*/true);
+  sender_.emplace(*machine_, agent_, /*arrived=*/true, &*journal_);
 }
 
-void VmLoop::on_new_agent() {
-  handover_.on_new_agent();
-  machine_->journal().on_new_agent(now());
+void VmLoop::open_journal(const vm::Identity& vm) {
+  storage_.emplace(identity_.arguments.storage_dir, ClusterId{vm.cluster_id()});
+  const auto make_entry = [this](std::optional<uint64_t> from) { return machine_->journal_entry(from); };
+  journal_.emplace(journal::Paths{identity_.arguments.vm, vm.vm_id(), vm.journal()}, make_entry, kJournalPart);
 }
 
-// Once it has given up, its inputs are the destination's to append.
-bool VmLoop::may_append() const {
-  return sender_ && !handover_.source()->given_up() && agent_.connected();
+// Not in a pause, which must not wait for a lock that a thread of ordinary priority holds.
+bool VmLoop::may_use_journal() const {
+  return start_ || (sender_ && machine_->running());
 }
 
-void VmLoop::append_to_journal() {
-  std::optional<journal::Append> append = machine_->journal().take_append(now());
-  if (!append) return;
+void VmLoop::begin_journal_call() {
+  if (const std::optional<journal::Call> call = journal_->take_call(now())) storage_->begin(*call);
+}
+
+void VmLoop::finish_journal_call() {
+  const uint64_t confirmed = journal_->confirmed();
+  journal_->on_result(storage_->finish(), now());
+  if (journal_->confirmed() > confirmed) overdue_at_ = kNever;
+  if (start_) start_once_recovered();
+}
+
+void VmLoop::report_storage_trouble() {
+  if (journal_->is_awaited()) overdue_at_ = std::min(overdue_at_, now() + storage::kSlowAfter);
+  const std::string trouble = now() >= overdue_at_ ? journal_->obstacle() : "";
+  if (std::exchange(reported_trouble_, trouble) == trouble) return;
   vm::Event event;
-  *event.mutable_append() = std::move(*append);
+  event.set_storage_trouble(trouble);
   agent_.tell(event);
+}
+
+void VmLoop::start_once_recovered() {
+  recovered_ = journal_->take_recovered();
+  if (recovered_) handover_.on_command(*std::exchange(start_, std::nullopt));
 }
 
 void VmLoop::on_checkpoint(Bytes allowance) {
@@ -156,7 +195,7 @@ void VmLoop::finish_checkpoint() {
   const std::string error = checkpoint_->finish();
   if (error.empty()) {
     machine_->apply(make_input(wire::Input::CHECKPOINT, 0, checkpoint_->name()));
-    machine_->journal().hurry(now());
+    journal_->ask();
   }
   checkpoint_.reset();
   last_checkpoint_ = now();

@@ -6,6 +6,7 @@
 #include "hypervisor/handover/handover.h"
 #include "hypervisor/ipc/agent_link.h"
 #include "simulation/vm/process/guest_socket.h"
+#include "simulation/vm/process/journal_storage.h"
 #include "simulation/vm/process/receiver.h"
 #include "simulation/vm/process/sender.h"
 #include "simulation/vm/state/checkpoint.h"
@@ -30,15 +31,18 @@ class VmLoop final : private handover::Backend {
   bool starting() const override { return false; }
   Sender& sender() override { return *sender_; }
   const v1::VmSpec& spec() const override { return machine_->spec(); }
-  std::optional<journal::Entry> journal_snapshot() override { return machine_->journal().compacting_entry(); }
-  void on_appended(const journal::Appended& appended) override { machine_->journal().on_appended(appended, now()); }
+  std::string describe_arrival() override { return journal_->arrive(); }
+  void on_claimed(const vm::Claimed& claimed) override { journal_->on_claimed(claimed); }
   void on_checkpoint(Bytes allowance) override;
 
   void sleep();
   void on_command(const vm::Command& command);
-  void on_new_agent();
-  bool may_append() const;
-  void append_to_journal();
+  void open_journal(const vm::Identity& vm);
+  bool may_use_journal() const;
+  void finish_journal_call();
+  void begin_journal_call();
+  void report_storage_trouble();
+  void start_once_recovered();
   void finish_checkpoint();
   void tell_checkpointed(const std::string& error);
 
@@ -49,6 +53,14 @@ class VmLoop final : private handover::Backend {
   GuestSocket guest_;
 
   std::optional<Machine> machine_;
+  std::optional<journal::Journal> journal_;
+  std::optional<JournalStorage> storage_;
+  // When those who wait for the journal will have waited too long, and what the agent has been told of that.
+  Time overdue_at_ = kNever;
+  std::string reported_trouble_;
+  // A start waits here until the journal has been read.
+  std::optional<vm::Command> start_;
+  std::optional<journal::Entries> recovered_;
   std::optional<Receiver> receiver_;
   std::optional<Sender> sender_;
   handover::Handover handover_{*this};

@@ -84,8 +84,7 @@ bool FoldRules::accepts(const wire::Fold& fold, const Input& input) const {
 }
 
 bool FoldRules::accepts(const wire::Handover& point) const {
-  return accepts(point.fold()) && point.fold().step() <= point.step() && point.step() <= kLastStep &&
-         point.durable() <= point.fold().sequence();
+  return accepts(point.fold()) && point.fold().step() <= point.step() && point.step() <= kLastStep;
 }
 
 void FoldRules::add(wire::Fold& fold, const Input& input) const {

@@ -50,7 +50,7 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
                    vm->owner->name);
   }
   if (!context.is_current(vm->record)) return absl::OkStatus();
-  // The list is then out of date, and a journal that began from it again would lack the writes confirmed since.
+  // The list is then out of date.
   if (vm->owner->name == host && migration::describes(vm->record, host, copy) && copy.epoch() <= vm->record.epoch()) {
     return refused("that copy has been adopted already");
   }
@@ -133,7 +133,15 @@ absl::StatusOr<Calls::Write> plan_end(Context& context, const v1::UnrecordedVmRe
   return unless_overtaken(std::move(write), existence_of(request.name()), seen, context.fleet);
 }
 
-// Baton cannot check an operator's word, but it refuses one that it knows of a reason to doubt.
+// A host that is merely away gives no such sign.
+bool hides_copies(const Parts& parts) {
+  const Fleet& fleet = parts.context.fleet;
+  const auto is_refused = [&](const std::string& host) { return parts.reports.refused_agent(host) != nullptr; };
+  return !fleet.lists_cut_short().empty() || std::ranges::any_of(fleet.unaccounted_hosts(), is_refused);
+}
+
+// It refuses a word that it knows of a reason to doubt. If the VM runs on a host that is away, its claim stops the
+// start.
 absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_journal) {
   const cluster::VmRecord& record = vm.record;
   if (absl::Status status = check_unlisted(vm.name, absl::StatusCode::kFailedPrecondition, parts.context); !status.ok())
@@ -142,13 +150,13 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
   if (!current && parts.views.state_of(vm) != v1::Vm::MISSING) {
     return refused("{} may be running: {}", vm.name, parts.views.of(vm).waiting_for());
   }
-  if (!current) {
+  if (!current && hides_copies(parts)) {
     absl::Status status = check_all_reported(/*for_a_name=*/false, parts.context);
     if (!status.ok()) return status;
   }
   if (!earlier_journal) {
-    return current && !parts.context.holds_start(vm) ? refused("{} is not waiting to be recovered", vm.name)
-                                                     : absl::OkStatus();
+    return current && !parts.context.holds_start(record) ? refused("{} is not waiting to be recovered", vm.name)
+                                                         : absl::OkStatus();
   }
   if (record.earlier_journals().empty()) return refused("no journal of {} has been set aside", vm.name);
   // One that is queued has done nothing yet, and may be waiting for this very recovery.
@@ -212,7 +220,7 @@ v1::Cluster Parts::cluster_view() const {
   if (view.vms_down() > 0) view.set_advice("some VMs are down, or not known to run; see `baton vm list --down`");
   if (view.hosts_awaited() > 0)
     view.set_advice(
-        fmt::format("VMs that are down or migrating wait for a majority of these hosts: {}; see \"Hosts are awaited\" "
+        fmt::format("VMs that are down wait for a majority of these hosts: {}; see \"Hosts are awaited\" "
                     "in the runbook",
                     quorum.describe_voters()));
   if (view.missing_vms() > 0) view.set_advice("some VMs wait for an operator; see `baton vm list --state missing`");

@@ -135,7 +135,8 @@ void BandwidthAllocator::tick() {
   for (auto& [name, rack] : racks_) {
     std::erase_if(rack.senders, [&](const auto& entry) { return now - entry.second.heard_at > kReportLasts; });
     // Hosts' own rates are of different moments, and add up to too much when they take turns.
-    const Rate delivered = Rate::of(std::exchange(rack.delivered, {}), kTick);
+    const Duration elapsed = now - std::exchange(rack.counted_at, now).value_or(now);
+    const Rate delivered = Rate::of(std::exchange(rack.delivered, {}), std::max(elapsed, kTick));
     rack.mean.bytes_per_s += kNewestShare * (delivered.bytes_per_s - rack.mean.bytes_per_s);
     rack.peak = std::max(rack.mean, Rate{rack.peak.bytes_per_s * (1 - kPeakFading)});
     allocate(name, rack);

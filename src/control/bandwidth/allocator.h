@@ -59,6 +59,7 @@ class BandwidthAllocator {
     std::map<std::string, Sender> senders;
     // What they have delivered since the last tick, and the mean rate of that.
     Bytes delivered;
+    std::optional<Time> counted_at;
     Rate mean;
     // The most that its hosts have lately sent together.
     Rate peak;

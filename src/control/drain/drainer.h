@@ -29,6 +29,8 @@ class Drainer : public Fleet::Listener {
   void on_planner_changed();
   // Something that bears on what this host should be sending has changed.
   void reconsider(const Host& host);
+  // The same, if that is only its reported backlog.
+  void on_backlog(const Host& host);
 
  private:
   // One host of one drain, as it was last surveyed.
@@ -46,6 +48,8 @@ class Drainer : public Fleet::Listener {
     size_t running = 0;
     // It has a migration with state to send, whoever started that.
     bool sending = false;
+    // The sizes of the VMs that have state to send, newest attempt first.
+    std::vector<Bytes> open;
     Pipeline pipeline;
     // The hosts that VMs are leaving to make room for this one's.
     Names clearing;
@@ -74,6 +78,7 @@ class Drainer : public Fleet::Listener {
   void tick();
   void redirect_attempts();
   void survey(Source& source, const Drain& drain);
+  void read_backlog(Source& source);
   void survey_idle_vm(Source& source, const Vm& vm, const Drain& drain);
   void publish();
   void publish_demand();

@@ -16,13 +16,38 @@ constexpr double kMargin = 1.2;
 constexpr double kUnusedOverPeak = 1.5;
 // The share of the drain's remaining time for which a plateau must have lasted. Other hosts have work for longer.
 constexpr double kPatience = 0.1;
+// Between two choices. Judging a source takes about a twentieth of this.
+constexpr Duration kRestForEachSource = 200us;
+
+// What `path` would get of `total` if it took from each faster path until they were equal.
+Rate fair_share(const std::string& path, const std::map<std::string, Rate>& paths, Rate total) {
+  std::vector<double> others;
+  for (const auto& [name, rate] : paths) {
+    if (name != path) others.push_back(rate.bytes_per_s);
+  }
+  std::ranges::sort(others);
+  double left = total.bytes_per_s;
+  auto sharers = static_cast<double>(paths.size());
+  for (const double rate : others) {
+    if (rate >= left / sharers) break;
+    left -= rate;
+    --sharers;
+  }
+  return {left / sharers};
+}
 
 }  // namespace
 
 std::vector<const Vm*> Redirector::choose(std::span<const Host* const> sources) {
+  const Duration rest = kRestForEachSource * std::ssize(sources);
+  if (context_.now() < chosen_at_ + rest) return {};
   std::map<std::string, Arrivals> by_destination;
   std::map<std::string, std::vector<const Host*>> by_rack;
-  for (const Host* source : sources) by_rack[source->spec().rack()].push_back(source);
+  fastest_source_ = {};
+  for (const Host* source : sources) {
+    by_rack[source->spec().rack()].push_back(source);
+    fastest_source_ = std::max(fastest_source_, sending(*source));
+  }
   std::erase_if(rack_peaks_, [&](const auto& entry) { return !by_rack.contains(entry.first); });
   for (const auto& [rack, hosts] : by_rack) {
     const double share = share_that_uplink_allows(rack, hosts);
@@ -32,7 +57,7 @@ std::vector<const Vm*> Redirector::choose(std::span<const Host* const> sources) 
     for (const Host* host : hosts) add_attempts_of(*host, {share * below_its_peak(*host).bytes_per_s}, by_destination);
   }
 
-  const Duration elapsed = std::min(context_.now() - std::exchange(chosen_at_, context_.now()), kChangeOver);
+  const Duration elapsed = std::min(context_.now() - std::exchange(chosen_at_, context_.now()), kChangeOver + rest);
   std::erase_if(pressed_, [&](const auto& entry) { return !by_destination.contains(entry.first); });
   std::vector<const Vm*> chosen;
   for (auto& [name, arrivals] : by_destination) {
@@ -47,28 +72,32 @@ std::vector<const Vm*> Redirector::choose(std::span<const Host* const> sources) 
   return chosen;
 }
 
+Rate Redirector::sending(const Host& source) const {
+  return {static_cast<double>(reports_.of_host(source.name).traffic.bytes_per_s())};
+}
+
 Rate Redirector::below_its_peak(const Host& source) const {
   const Rate peak = reports_.present_rates().of(source.name, context_.now(), {}).peak;
-  const auto sending = static_cast<double>(reports_.of_host(source.name).traffic.bytes_per_s());
-  return {std::max(peak.bytes_per_s - sending, 0.0)};
+  return {std::max(peak.bytes_per_s - sending(source).bytes_per_s, 0.0)};
 }
 
 // Of what the sources are sending less than they have done. The rest has gone to their neighbours, by their weights,
 // and says nothing about any destination.
 double Redirector::share_that_uplink_allows(const std::string& rack, std::span<const Host* const> sources) {
-  double sending = 0;
+  double mean = 0;
   double below_peaks = 0;
   for (const Host* source : sources) {
-    sending += reports_.present_rates().of(source->name, context_.now(), {}).mean.bytes_per_s;
+    mean += reports_.present_rates().of(source->name, context_.now(), {}).mean.bytes_per_s;
     below_peaks += below_its_peak(*source).bytes_per_s;
   }
   Rate& peak = rack_peaks_[rack];
-  peak = std::max(peak, Rate{sending});
-  return std::clamp((peak.bytes_per_s - sending) / std::max(below_peaks, 1.0), 0.0, 1.0);
+  peak = std::max(peak, Rate{mean});
+  return std::clamp((peak.bytes_per_s - mean) / std::max(below_peaks, 1.0), 0.0, 1.0);
 }
 
 // Paths that share a bottleneck get about equal rates. So any path could have what the source's fastest has, and
-// `spare` too.
+// `spare` too. But rates can stay uneven by chance, and then a slow path could gain only what a faster one gave up. So
+// unless the source says that its link has room, all its paths must fit in what the fastest source sends.
 void Redirector::add_attempts_of(const Host& source, Rate spare,
                                  std::map<std::string, Arrivals>& by_destination) const {
   std::map<std::string, Rate> busy_paths;
@@ -82,9 +111,12 @@ void Redirector::add_attempts_of(const Host& source, Rate spare,
     if (report.path_rate.known()) busy_paths[attempt.destination()] = report.path_rate;
     fastest = std::max(fastest, report.path_rate);
   }
-  const double offered = fastest.bytes_per_s + spare.bytes_per_s;
+  const bool has_room = reports_.of_host(source.name).traffic.limit() == cluster::Traffic::DESTINATIONS;
+  const Rate link = std::max(fastest_source_, Rate{sending(source).bytes_per_s + spare.bytes_per_s});
   for (const auto& [destination, rate] : busy_paths) {
-    by_destination[destination].unused.bytes_per_s += offered - rate.bytes_per_s;
+    Rate offered{fastest.bytes_per_s + spare.bytes_per_s};
+    if (!has_room) offered = std::clamp(fair_share(destination, busy_paths, link), rate, offered);
+    by_destination[destination].unused.bytes_per_s += offered.bytes_per_s - rate.bytes_per_s;
   }
 }
 

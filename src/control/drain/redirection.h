@@ -30,6 +30,7 @@ class Redirector {
     Rate unused;
   };
 
+  Rate sending(const Host& source) const;
   Rate below_its_peak(const Host& source) const;
   double share_that_uplink_allows(const std::string& rack, std::span<const Host* const> sources);
   void add_attempts_of(const Host& source, Rate spare, std::map<std::string, Arrivals>& by_destination) const;
@@ -46,6 +47,8 @@ class Redirector {
   // By host: for how long its senders have had far more to give than it takes, less the time that they have not.
   std::map<std::string, Duration> pressed_;
   Time chosen_at_;
+  // What it is sending now.
+  Rate fastest_source_;
   // By rack: the most that its sources have sent together.
   std::map<std::string, Rate> rack_peaks_;
 };

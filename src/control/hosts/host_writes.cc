@@ -33,14 +33,13 @@ uint64_t next_run(const cluster::HostRecord& record, Context& context) {
          context.new_id() % kLargestStepBetweenRuns;
 }
 
-bool may_not_start(const cluster::VmRecord& record, Revision revision, const Context& context) {
-  return context.holds_start(record, revision) || !wait_to_start_adopted(record, context).empty();
+bool may_not_start(const cluster::VmRecord& record, const Context& context) {
+  return context.holds_start(record) || !wait_to_start_adopted(record, context).empty();
 }
 
-bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, Revision revision,
-               const Context& context) {
-  if (change.kind() == cluster::Change::RECOVER) return may_not_start(record, revision, context);
-  // A VM that moved to a host with no controller could confirm none of its guest's writes. The source will ask again.
+bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, const Context& context) {
+  if (change.kind() == cluster::Change::RECOVER) return may_not_start(record, context);
+  // A host with no controller could record neither its arrival nor its refusal. The source will ask again.
   return change.kind() == cluster::Change::ARM &&
          context.fleet.unreachable_hosts().contains(record.attempt().destination());
 }
@@ -73,13 +72,12 @@ cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* 
   view.set_predates_restore(record && !context.is_current(*record));
   if (!record || view.predates_restore()) return view;
   *view.mutable_record() = *record;
-  view.set_start_held(may_not_start(*record, revision, context));
+  view.set_start_held(may_not_start(*record, context));
   // The planner writes this into the record, but there may be none for a while.
   const Migration* migration = context.fleet.migration(record->attempt().migration());
   if (migration && context.fleet.is_dropped_by_its_drain(migration->stored())) {
     view.mutable_record()->mutable_attempt()->set_cancel(true);
   }
-  view.set_pause_held(context.holds_pause(*record, revision));
   // A transaction can bring a new planner's record before the watch brings that planner's clock, which may be behind.
   if (record->has_attempt() && record->attempt().clock_generation() <= clock.generation()) {
     view.set_migration_age_ms(to_ms(clock.since(record->attempt().started_at())));
@@ -110,7 +108,6 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
     record.mutable_earlier_runs()->erase(record.earlier_runs().begin());
   record.set_run(next_run(record, context_));
   record.set_run_timeline(present.timeline());
-  if (record.fenced() || hello.seen().timeline() == 0) record.set_fresh_run(record.run());
   const bool holds_nothing = hello.has_processes() && hello.processes() == 0;
   const bool restored = !present.earlier_generations().empty();
   // A machine that has attached before may have VMs that its agent cannot find. So its first record stands for the run
@@ -163,7 +160,7 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   cluster::VmRecord after = record;
   if (current && migration::asks_to_remove(record, wanted) && migration::erasable(record, author.host)) {
     erase_vm(transaction, record, revision);
-  } else if (current && !must_wait(wanted, record, revision, context_) && apply(after, author, wanted)) {
+  } else if (current && !must_wait(wanted, record, context_) && apply(after, author, wanted)) {
     if (wanted.kind() == cluster::Change::REFUSE) context_.doubt_refusal(record, after);
     swap_in(transaction, record, revision, after);
     if (wanted.kind() == cluster::Change::CLAIM) Journal(record).on_claim(transaction, wanted.arrival());
@@ -184,8 +181,17 @@ bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cl
       vm && (is_sent_away || vm->owner->cordoned()) && record.migration().empty() && can_start_elsewhere_(*vm);
   const char* why =
       is_sent_away ? "an operator had it restarted elsewhere" : "its process ended while the host was cordoned";
-  return (should_leave && migration::decline_restart(record, author.host, author.run, change, why)) ||
-         migration::apply_change(record, author.host, author.run, change);
+  if (should_leave && migration::decline_restart(record, author.host, author.run, change, why)) return true;
+  const v1::HostSpec& host = context_.fleet.hosts().at(author.host.value).spec();
+  if (change.kind() == cluster::Change::RECOVER && !Journal::may_start(record, host)) {
+    return migration::decline_start(record, author.host, change,
+                                    "its agent is too old to read the VM's journal; upgrade it");
+  }
+  if (!migration::apply_change(record, author.host, author.run, change)) return false;
+  if (change.kind() == cluster::Change::RECOVER || change.kind() == cluster::Change::CLAIM) {
+    Journal::on_new_process(record, host, change.arrival());
+  }
+  return true;
 }
 
 void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome) {

@@ -14,8 +14,6 @@ namespace {
 // In a fleet of at most this many, every host's attendance is recorded.
 constexpr size_t kSmallFleet = 2 * kMostVoters;
 constexpr Duration kLookAgainAfter = 100ms;
-// While VMs move, some round of syncs is nearly always under way. Nobody counts as awaited in one that is this short.
-constexpr Duration kUsualRound = 500ms;
 // A voter can be replaced only while most of the others work, so a bad disk must be found before its vote is needed.
 constexpr Duration kTestDisksEvery = 10s;
 // A choice of voters visits every host, so in a larger fleet it is made less often.
@@ -66,13 +64,7 @@ void Quorum::choose_again() {
   alarm_.ring_by(std::max(next_choice_, context_.now()));
 }
 
-void Quorum::on_vm(const cluster::VmRecord& /*before*/, const Vm* vm, Revision /*revision*/) {
-  if (vm && revision_to_witness() > context_.fleet.quorum().witnessed()) review_soon();
-}
-
 void Quorum::on_quorum() {
-  const uint64_t asked = context_.fleet.quorum().asked();
-  if (std::exchange(asked_, asked) != asked) asked_at_ = context_.now();
   const List& failing = context_.fleet.quorum().failing();
   hosts_changed_ |= !std::ranges::equal(std::exchange(failing_, failing), failing);
   review_soon();
@@ -80,22 +72,9 @@ void Quorum::on_quorum() {
 
 size_t Quorum::awaited() const {
   const Record& record = context_.fleet.quorum();
-  if (context_.awaits_majority()) {
-    const bool counted = record.attended_timeline() == context_.store.position().timeline();
-    return std::max<size_t>(absentees(record.voters(), counted ? record.attended() : List{}), 1);
-  }
-  const bool overdue = record.asked() != 0 && context_.now() > asked_at_ + kUsualRound;
-  return overdue && revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
-}
-
-bool Quorum::is_lost() const {
-  const Record& record = context_.fleet.quorum();
-  List able;
-  for (const std::string& name : record.voters()) {
-    const Host* host = context_.fleet.host(name);
-    if (host && host->up() && !has(record.failing(), name)) *able.Add() = name;
-  }
-  return record.voters_size() == 2 ? able.empty() : !have_witnessed(record.voters(), able);
+  if (!context_.awaits_majority()) return 0;
+  const bool counted = record.attended_timeline() == context_.store.position().timeline();
+  return std::max<size_t>(absentees(record.voters(), counted ? record.attended() : List{}), 1);
 }
 
 // A majority that was removed could come back with an old store, and would know nothing of what the rest had done. One
@@ -114,16 +93,12 @@ bool Quorum::needs_fence_to_remove(const std::string& voter) const {
 std::string Quorum::describe_voters() const {
   const Record& record = context_.fleet.quorum();
   const bool counted = record.attended_timeline() == context_.store.position().timeline();
-  const List answered = !context_.awaits_majority() ? record.synced() : counted ? record.attended() : List{};
+  const List answered = counted ? record.attended() : List{};
   std::vector<std::string> reasons;
   for (const std::string& name : voters_and_next(record)) {
     const Host* host = context_.fleet.host(name);
     if (!host || has(answered, name) || (host->record.fenced() && host->record.removed())) continue;
-    if (!host->up()) {
-      reasons.push_back(name + (host->record.fenced() ? " is fenced" : " is away"));
-    } else if (has(record.failing(), name)) {
-      reasons.push_back(name + " cannot sync its data directory");
-    }
+    if (!host->up()) reasons.push_back(name + (host->record.fenced() ? " is fenced" : " is away"));
   }
   const std::string voters = fmt::format("{}", fmt::join(record.voters(), ", "));
   return reasons.empty() ? voters : fmt::format("{} ({})", voters, fmt::join(reasons, ", "));
@@ -200,7 +175,7 @@ bool Quorum::has_heard_every_host(const Record& record) const {
     if (!has(record.attended(), name) && !has(record.attended_blank(), name)) return false;
   }
   const auto waits = [this](const Vm& vm) {
-    return context_.is_current(vm.record) && context_.holds_start(vm) &&
+    return context_.is_current(vm.record) && context_.holds_start(vm.record) &&
            vm.record.running_run() != vm.owner->record.run();
   };
   return !record.attended().empty() || all_fenced || std::ranges::none_of(fleet.vms() | std::views::values, waits);
@@ -222,30 +197,21 @@ void Quorum::choose_voters(Record& record) {
 }
 
 void Quorum::collect_syncs(Record& record) {
-  const Fleet& fleet = context_.fleet;
-  if (record.asked() != 0) {
-    for (const std::string& name : voters_and_next(record)) {
-      if (has(record.synced(), name)) continue;
-      if (sessions_.has_synced(name, static_cast<Revision>(record.asked()))) record.add_synced(name);
-    }
-    if (!have_witnessed(record.voters(), record.synced())) return witness_without_partner(record);
-    record.set_witnessed(record.asked());
-    record.clear_own_witnesses();
-    if (!record.next().empty() && have_witnessed(record.next(), record.synced())) {
-      record.mutable_voters()->Swap(record.mutable_next());
-      record.clear_next();
-    }
-    if (record.next().empty()) ask_to_sync(record, 0);
-  }
+  if (record.next().empty()) return ask_to_sync(record, 0);
   // The mirror's record is no older than the write that named the next voters.
-  if (revision_to_witness() > record.witnessed() || (!record.next().empty() && record.asked() == 0)) {
-    ask_to_sync(record, std::max<uint64_t>(revision_to_witness(), fleet.quorum_revision()));
+  if (record.asked() == 0) return ask_to_sync(record, context_.fleet.quorum_revision());
+  for (const std::string& name : voters_and_next(record)) {
+    if (has(record.synced(), name)) continue;
+    if (sessions_.has_synced(name, static_cast<Revision>(record.asked()))) record.add_synced(name);
   }
+  if (!have_witnessed(record.voters(), record.synced()) || !have_witnessed(record.next(), record.synced())) return;
+  record.mutable_voters()->Swap(record.mutable_next());
+  record.clear_next();
+  ask_to_sync(record, 0);
 }
 
 void Quorum::test_disks(Record& record) {
-  // Any round of syncs is a test.
-  if (context_.now() >= std::max(asked_at_, tested_at_) + kTestDisksEvery) {
+  if (context_.now() >= tested_at_ + kTestDisksEvery) {
     tested_at_ = context_.now();
     tested_ = context_.store.position().revision();
   }
@@ -260,32 +226,6 @@ void Quorum::test_disks(Record& record) {
     if (sessions_.fails_to_sync(name)) failing.insert(name);
   }
   record.mutable_failing()->Assign(failing.begin(), failing.end());
-}
-
-// A new timeline waits for both of a pair, or else for every host. So one of them and the host that is to run a VM,
-// which may be the same, are witness enough for that VM. A host whose disk has failed can then still be drained.
-void Quorum::witness_without_partner(Record& record) {
-  const Fleet& fleet = context_.fleet;
-  const auto has_synced = [&](const std::string& name) { return has(record.synced(), name); };
-  if (record.voters_size() != 2) return;
-  for (const auto& [revision, name] : fleet.vms_to_witness()) {
-    const std::string& host = host_to_run(fleet.vm(name)->record);
-    if (!has_synced(host) && sessions_.has_synced(host, static_cast<Revision>(record.asked()))) record.add_synced(host);
-  }
-  if (std::ranges::none_of(record.voters(), has_synced)) return;
-  for (const std::string& host : record.synced()) {
-    auto& witnesses = *record.mutable_own_witnesses();
-    auto witness = std::ranges::find(witnesses, host, &Record::OwnWitness::host);
-    Record::OwnWitness& entry = witness == witnesses.end() ? *witnesses.Add() : *witness;
-    entry.set_host(host);
-    entry.set_revision(record.asked());
-  }
-  if (revision_to_witness() > record.asked()) ask_to_sync(record, revision_to_witness());
-}
-
-uint64_t Quorum::revision_to_witness() const {
-  const auto& vms = context_.fleet.vms_to_witness();
-  return vms.empty() ? 0 : vms.rbegin()->first;
 }
 
 size_t Quorum::shortfall(const List& voters, const List& hosts) const {

@@ -1,9 +1,9 @@
 // Rules out a rollback that nobody announced, without waiting for every host. tests/spin/quorum.pml models this.
 //
-// A store that was rolled back looks valid, and a VM that is down by its records may be running elsewhere. So a few
-// hosts are its voters, and any two majorities of them share a host:
-//   - A VM runs on a host only once a majority have synced a position that shows that it may be there: the write by
-//     which a controller gave it to that host, or the one that armed its migration, whose first pause waits for this.
+// A store that was rolled back looks valid. The claims keep a VM from running twice all the same, but not a name from
+// being given twice, nor a revoked certificate or a deleted VM from returning. So a few hosts are the store's voters,
+// and any two majorities of them share a host:
+//   - They sync their positions every few seconds. No start or migration waits for that.
 //   - In a new timeline, a VM that is down, or a new name, waits until a majority have attached with their positions.
 //     One that saw lost writes shows that as it attaches.
 //   - Other voters take over only once a majority of the old ones have synced the write that names them. Until then a
@@ -23,10 +23,8 @@ class Quorum : private Fleet::Listener {
   Quorum(Context& context, const Membership& membership, Sessions& sessions);
 
   void review_soon() { alarm_.ring_soon(); }
-  // How many more voters must be heard before the VMs that wait for them may start, or move.
+  // How many more voters must be heard before the VMs that wait for them may start.
   size_t awaited() const;
-  // Too few voters are up for any VM to move.
-  bool is_lost() const;
   // Whether the voters that are left could not replace that one.
   bool needs_fence_to_remove(const std::string& voter) const;
   // Names the voters, and those of them that have not answered.
@@ -37,7 +35,6 @@ class Quorum : private Fleet::Listener {
   using List = google::protobuf::RepeatedPtrField<std::string>;
 
   void on_host(const Host& host) override;
-  void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_quorum() override;
 
   void review();
@@ -47,9 +44,6 @@ class Quorum : private Fleet::Listener {
   void choose_voters(Record& record);
   void collect_syncs(Record& record);
   void test_disks(Record& record);
-  void witness_without_partner(Record& record);
-  // Of the newest record that needs it.
-  uint64_t revision_to_witness() const;
   // How many more it takes for `hosts` to be a majority of `voters`.
   size_t shortfall(const List& voters, const List& hosts) const;
   // The same for a new timeline, in which those that have been retired still count.
@@ -62,10 +56,7 @@ class Quorum : private Fleet::Listener {
   Alarm alarm_;
   Alarm survey_;
   bool writing_ = false;
-  // What the voters were last asked to sync, and when this controller heard of that.
-  uint64_t asked_ = 0;
-  Time asked_at_;
-  // What they were last asked to sync as a test, and when; and who had failed when the record last changed.
+  // What the voters were last asked to sync, and when; and who had failed when the record last changed.
   Revision tested_ = 0;
   Time tested_at_ = context_.now();
   List failing_;

@@ -485,24 +485,6 @@ void Sessions::on_drain(const Drain& drain) {
   }
 }
 
-// Their hosts would find out by themselves, but later.
-void Sessions::on_quorum() {
-  const Fleet& fleet = context_.fleet;
-  // A new timeline holds starts back again, until it is confirmed.
-  const uint64_t confirmed = fleet.quorum().confirmed_timeline();
-  if (std::exchange(confirmed_, confirmed) != confirmed) witnessed_ = 0;
-  auto next = fleet.vms_to_witness().lower_bound({witnessed_ + 1, ""});
-  witnessed_ = static_cast<Revision>(fleet.quorum().witnessed());
-  for (; next != fleet.vms_to_witness().end() && next->first <= witnessed_; ++next) {
-    const Vm& vm = *fleet.vm(next->second);
-    send_soon(vm.owner->name, vm.name, &vm.record, vm.revision);
-  }
-  for (; next != fleet.vms_to_witness().end() && !fleet.quorum().own_witnesses().empty(); ++next) {
-    const Vm& vm = *fleet.vm(next->second);
-    if (context_.is_witnessed(vm.record, vm.revision)) send_soon(vm.owner->name, vm.name, &vm.record, vm.revision);
-  }
-}
-
 void Sessions::send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record,
                          Revision revision) {
   Session* session = session_of(host);

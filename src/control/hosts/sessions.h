@@ -112,7 +112,6 @@ class Sessions : public Fleet::Listener {
   void on_host(const Host& host) override;
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_drain(const Drain& drain) override;
-  void on_quorum() override;
   void send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record, Revision revision);
 
   void on_synced(Session& session, uint64_t revision);
@@ -163,9 +162,6 @@ class Sessions : public Fleet::Listener {
   // When each host was last sent elsewhere. If it comes straight back, it cannot get there.
   std::map<std::string, Time> redirected_;
   std::vector<SessionId> with_unsent_;
-  // From the quorum's record, as hosts were last told of it.
-  uint64_t confirmed_ = 0;
-  Revision witnessed_ = 0;
   Time hellos_from_ = Time::min();
   Time last_healthy_;
   size_t live_controllers_ = 0;

@@ -12,7 +12,7 @@
 namespace baton::control {
 namespace {
 
-// Every host reports at once after a restore. This leaves most of the store's time to guests and migrations.
+// Every host reports at once after a restore. This leaves most of the store's time to migrations.
 constexpr size_t kMostWritesInFlight = 100;
 constexpr Duration kRetryAfter = 100ms;
 // Well within a stock etcd's limits on one transaction, of 128 operations and 1.5 MiB.
@@ -71,7 +71,7 @@ bool rests_on_owners_word(const cluster::VmRecord& record) {
   return record.has_adopted() && record.adopted().host() == record.owner();
 }
 
-std::string wait_for_rivals(const cluster::VmRecord& record, bool needs_every_report, const Context& context) {
+std::string wait_for_rivals(const cluster::VmRecord& record, const Context& context) {
   for (const auto& [host, copy] : unrecorded_copies_of(record.name(), context)) {
     const bool may_run = copy->silent() || (copy->vm_id() == record.id() && !copy->given_up());
     // Or any host that is ever taken over could pin every VM that has not moved since the last restore.
@@ -80,13 +80,7 @@ std::string wait_for_rivals(const cluster::VmRecord& record, bool needs_every_re
     return fmt::format("waiting for an operator, since {} may be running on both {} and {}: {}", record.name(),
                        record.owner(), host, advice_on(host, *copy, context));
   }
-  if (const std::string why = sign_of_unlisted_copies(record.owner(), context); needs_every_report && !why.empty())
-    return "waiting for an operator, since " + why;
-  if (!needs_every_report || context.fleet.unaccounted_hosts().empty()) return "";
-  return fmt::format(
-      "waiting for host {} to say which VMs it runs, since the store was restored; if it is powered off, fence it, "
-      "even if the backup has it as fenced",
-      *context.fleet.unaccounted_hosts().begin());
+  return "";
 }
 
 }  // namespace
@@ -134,29 +128,22 @@ const cluster::Copy* chosen_copy(const cluster::VmRecord& record, const Context&
   return std::ranges::count(timelines, record.timeline(), &cluster::ClusterRecord::Timeline::id) > 0 ? copy : nullptr;
 }
 
-// Had the store lost the carrying out of this choice, and the VM's start or arrival on another host, a voter would have
-// shown that. No voter need have seen another copy being chosen in its place, so there must be no other.
+// If the store has lost the carrying out of this choice, and the VM has since run elsewhere, the claims keep this copy
+// from resuming. The store may also have lost the choice of another copy in its place, so there must be no other.
 bool may_renew_choice(const cluster::VmRecord& record, const Context& context) {
   return !context.awaits_majority() && unrecorded_copies_of(record.name(), context).size() == 1 &&
          context.fleet.unaccounted_hosts().empty() && sign_of_unlisted_copies(record.chosen_host(), context).empty();
 }
 
-bool may_have_rival_copy(const std::string& vm, const Context& context) {
-  return !context.fleet.unaccounted_hosts().empty() || !unrecorded_copies_of(vm, context).empty() ||
-         !sign_of_unlisted_copies("", context).empty();
-}
-
 std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context& context) {
-  if (!rests_on_owners_word(record)) return "";
-  const bool is_down = context.fleet.fenced_hosts().contains(record.owner()) || !record.start_failures().empty();
-  return wait_for_rivals(record, is_down, context);
+  return rests_on_owners_word(record) ? wait_for_rivals(record, context) : "";
 }
 
 std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context& context) {
   const Host* owner = rests_on_owners_word(record) ? context.fleet.host(record.owner()) : nullptr;
   const uint64_t last_held_by = std::max({record.adopted().run(), record.epoch_run(), record.running_run()});
   if (!owner || owner->record.run() == last_held_by) return "";
-  return wait_for_rivals(record, owner->record.fresh_run() > last_held_by, context);
+  return wait_for_rivals(record, context);
 }
 
 absl::Status check_all_reported(bool for_a_name, const Context& context, const std::string& holder) {
@@ -239,12 +226,9 @@ std::string advice_on(const std::string& host, const cluster::Copy& copy, const 
     return fmt::format("{}, and nothing shows whether it or that on host {} is newer; {} chooses it, and ends neither",
                        paused, other, adopt);
   }
-  // Ending a copy cannot be undone, but adopting one only sets the journal aside.
+  // Ending a copy cannot be undone. One that is adopted, and is stale, finds that out on its storage.
   if (vm && !migration::describes(vm->record, host, copy)) {
-    return fmt::format(
-        "{}, and may be newer or older than the journal; {}, and if the guest has then lost writes, `baton vm recover "
-        "{} --earlier-journal`",
-        paused, adopt, copy.vm());
+    return fmt::format("{}, and may be newer or older than its record; {}", paused, adopt);
   }
   return !vm || copy.epoch() >= vm->record.epoch()
              ? fmt::format("{}; {} or {}", paused, adopt, end)
@@ -368,6 +352,7 @@ void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& 
     cluster::VmRecord record = vm->record;
     migration::make_current(record, present, context_.new_id());
     migration::adopt(record, host.name, host.record.run(), copy);
+    Journal::on_new_process(record, host.spec(), copy.snapshot());
     swap_in(transaction, vm->record, vm->revision, record);
     Journal(record).on_adoption(transaction, copy.snapshot());
     bytes += copy.snapshot().ByteSizeLong() + record.ByteSizeLong();

@@ -22,14 +22,10 @@ std::string sign_of_running_elsewhere(const cluster::VmRecord& record, const Con
 const cluster::Copy* chosen_copy(const cluster::VmRecord& record, const Context& context);
 // For a record that has one. A choice holds only in its timeline: whether it may be carried over into the present one.
 bool may_renew_choice(const cluster::VmRecord& record, const Context& context);
-// Whether some host lists a copy of the VM, or has yet to report.
-bool may_have_rival_copy(const std::string& vm, const Context& context);
 // A record that followed its owner's copy rests on that host's word alone. No other host may be given what it supplies
-// while another lists the VM; nor may it be started elsewhere while a host has yet to report. Says what that waits for;
-// empty if nothing.
+// while another lists the VM. Says what that waits for; empty if nothing.
 std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context& context);
-// Nor may a later run of that host start it, which could be an honest one. It waits for hosts that have yet to report
-// only if the machine may have been installed afresh, so that a plain reboot needs no operator.
+// Nor may a later run of that host start it, which could be an honest one.
 std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context& context);
 // Refuses, naming them, while there are hosts that may hold VMs which no list has. A fence from before the restore is
 // trusted only `for_a_name`. The `holder` of a copy of the VM can have no other.

@@ -141,7 +141,11 @@ class Steering {
     if (!is_fenced(vm_.owner()) || vm_.has_attempt()) return;
     course_.fenced.push_back(vm_.owner());
     if (vm_.deleting()) {
-      course_.erase_vm = migration::erasable(vm_, HostName{vm_.owner()});
+      if (!migration::erasable(vm_, HostName{vm_.owner()})) return;
+      // Only a host can erase what the guest has on its storage. The deletion does not wait for there to be one.
+      const Host* host = placement_.choose(wish_to_recover()).host;
+      course_.erase_vm = host == nullptr;
+      if (host) reassign_to(*host);
       return;
     }
     if (!wait_for_rival_copies(vm_, context_).empty()) return revisit_in(kLookForHostsEvery);
@@ -156,8 +160,8 @@ class Steering {
   // While every other host is avoided, the VM stays with its owner, whose next failure prompts another look.
   void reassign_if_start_failed() {
     if (!migration::is_down_after_failed_start(vm_) || vm_.deleting() || !vm_.migration().empty()) return;
-    // Only its owner's word says that this is the VM, and the real one may be on a host that has yet to report it.
-    if (vm_.adopted().host() == vm_.owner() && may_have_rival_copy(vm_.name(), context_)) {
+    // Only its owner's word says that this is the VM, and another host may list the real one.
+    if (vm_.adopted().host() == vm_.owner() && !unrecorded_copies_of(vm_.name(), context_).empty()) {
       return revisit_in(kLookForHostsEvery);
     }
     if (const Duration rest = placement_.failures().rest_of(*fleet_.vm(vm_.name())); rest > 0s) return revisit_in(rest);
@@ -181,7 +185,10 @@ class Steering {
     if (migration::is_down_after_failed_start(vm_)) wish.need = Need::to_recover(vm);
     wish.excluded = hosts_named(vm_);
     wish.last_resort = migration().destination();
-    wish.at_once = drain && drain->stored().limits().at_once();
+    if (drain && drain->stored().limits().at_once()) {
+      const uint32_t parallel = drain->stored().limits().parallel();
+      wish.at_once = parallel > 0 ? parallel : UINT32_MAX;
+    }
     return wish;
   }
 

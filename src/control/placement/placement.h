@@ -82,6 +82,8 @@ class Placement : public Fleet::Listener {
 
   // The VMs of these hosts, and those `landing` on them, that would fit nowhere if the hosts were drained.
   Unplaced rehearse(const Names& hosts, const Names& landing) const;
+  // Whether each of these VMs could surely have a host of its own, whichever hosts the others took, and `besides` more.
+  bool has_a_host_for_each(const Demand& demand, size_t besides) const;
 
   // Takes room until the mirror shows the VM there, or until it is released. Each write has its own, since two calls
   // may be creating a VM of one name.
@@ -102,8 +104,6 @@ class Placement : public Fleet::Listener {
  private:
   // A source sends to about three attempts at a time, so the next should differ from the last two.
   static constexpr size_t kDestinationsRemembered = 2;
-  // Twice that many links leave it a choice. Each further one costs two TLS handshakes, and pings.
-  static constexpr size_t kLinksEnough = 6;
 
   struct Seat;
 
@@ -183,12 +183,12 @@ class Placement : public Fleet::Listener {
     Bytes held_bytes;
     uint64_t chosen = 0;
     size_t reports_passed_over = 0;
+    size_t rates_reported = 0;
     // As a source: see set_unsent.
     Bytes unsent;
     // Where its latest VMs were sent, newest last.
     std::vector<const Host*> sent_to;
-    // The same, further back and without repeats.
-    std::vector<const Host*> acquaintances;
+    size_t vms_sent = 0;
 
     // If every VM that may give its room up does so.
     Room at_best() const { return {room.host, room.offer, room.free + room.host->unsettled + held + queued_aside}; }
@@ -247,7 +247,7 @@ class Placement : public Fleet::Listener {
   Duration time_for(Bytes bytes, double width) const;
   Duration time_to_send(const Host& source, Bytes bytes) const;
   const Host* neighbour_as_good_as(const Candidate& best, const Search& wish) const;
-  const Host* acquaintance_as_good_as(const Candidate& best, const Search& wish) const;
+  const Host* next_in_run(const Candidate& best, const Search& wish) const;
   const Hold* kept_for(const Wish& wish) const;
   bool has_a_rare_model(const Kind& kind, const Names& besides) const;
   bool kept_for_others(const Kind& kind, const Need& need) const;
@@ -275,6 +275,10 @@ class Placement : public Fleet::Listener {
   PoolLoads pool_loads_;
   mutable ClearingSearch clearings_;
   Duration time_left_in_drains_{};
+  // Each host's load, if all that those drains have left were spread evenly.
+  double fair_load_ = 0;
+  // Many attempts are being opened.
+  Time rush_until_{};
   // The most that any host has sent.
   Rate fastest_source_;
   bool has_counted_all_ = false;

@@ -9,11 +9,26 @@ namespace {
 
 // With each report of any source, so that one false measurement is forgotten.
 constexpr double kSourceFading = 0.0001;
+// In a rush of new attempts, a host's first rates only show how soon its sources began, and most of the VMs would be
+// placed by them. So they are ignored.
+constexpr size_t kHoldsInARush = 64;
+constexpr Duration kRushLingers = 500ms;
+constexpr size_t kFirstRates = 6;
 
 int size_class(const Resources& limits) {
   constexpr int kWidths = 64;
   const auto width = [](int64_t amount) { return static_cast<int>(std::bit_width<uint64_t>(amount)); };
   return kWidths * width(limits.memory_bytes) + width(limits.devices);
+}
+
+// The hosts that were done first must not fill up, though they are destinations for the longest. But those with less
+// than their share are only as many as the sources, so if they alone took VMs, their links would set the pace.
+Maintenance rank_among_settled(const PoolLoads::OfHost& load, int64_t vms, int64_t arriving) {
+  // A source sends to about three at once, so a third would often leave one of them waiting.
+  constexpr int64_t kArrivalsOfABusyLink = 2;
+  if (vms > 1 && PoolLoads::has_its_share({load.pool, load.load * (vms - 1) / vms})) return Maintenance::kOverfilled;
+  return arriving >= kArrivalsOfABusyLink || PoolLoads::has_its_share(load) ? Maintenance::kFilled
+                                                                            : Maintenance::kSettled;
 }
 
 // What will be free if every migration that is under way succeeds.
@@ -77,11 +92,13 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
     const Rate sent = Rate::of(Bytes{heartbeat.traffic().bytes_per_s()}, 1s);
     fastest_source_ = std::max(sent, Rate{fastest_source_.bytes_per_s * (1 - kSourceFading)});
   }
+  const Time now = reports_.of_host(host.name).heard_at;
+  if (holds_.size() >= kHoldsInARush) rush_until_ = now + kRushLingers;
   if (!heartbeat.has_received_bytes_per_s()) return;
+  if (++seats_[&host].rates_reported <= kFirstRates && now < rush_until_) return;
   const std::string& rack = host.spec().rack();
   const Rate rate = Rate::of(Bytes{heartbeat.received_bytes_per_s()}, 1s);
-  if (intakes_.on_report(reports_.of_host(host.name).heard_at, host.name, rack, racks_[rack].hosts, rate))
-    on_report_about(host);
+  if (intakes_.on_report(now, host.name, rack, racks_[rack].hosts, rate)) on_report_about(host);
 }
 
 // Reports only move a host a little within the indexes, so among thousands of migrations most are passed over.
@@ -106,7 +123,12 @@ void Placement::set_bytes_left(std::span<const std::pair<const Host*, Bytes>> so
     longest = std::max(longest, time_to_send(*source, bytes));
   }
   double racks = 0;
-  for (const auto& [name, rack] : racks_) racks += rack.hosts > 0 ? rack.width : 0;
+  double links = 0;
+  for (const auto& [name, rack] : racks_) {
+    racks += rack.hosts > 0 ? rack.width : 0;
+    links += rack.links;
+  }
+  fair_load_ = links > 0 ? all.real() / links : 0;
   const Duration as_measured = intakes_.fleet().known() ? intakes_.fleet().time_for(all) : 0s;
   time_left_in_drains_ = std::max({longest, as_measured, time_for(all, racks)});
 }
@@ -139,10 +161,7 @@ void Placement::remember_destination(const Host& source, const Host& host) {
   auto& sent_to = seats_[&source].sent_to;
   if (sent_to.size() == kDestinationsRemembered) sent_to.erase(sent_to.begin());
   sent_to.push_back(&host);
-  auto& acquaintances = seats_[&source].acquaintances;
-  std::erase(acquaintances, &host);
-  if (acquaintances.size() == kLinksEnough) acquaintances.erase(acquaintances.begin());
-  acquaintances.push_back(&host);
+  ++seats_[&source].vms_sent;
 }
 
 void Placement::release(const HoldId& id) {
@@ -216,9 +235,10 @@ void Placement::recount(const Host& host) {
   const bool has_new_record = std::exchange(seat.revision, host.revision) != host.revision;
   if (has_new_record) seat.limits = Resources::of(host.spec());
   pool_loads_.count(seat.load, host, pool_label(host.spec()), used, seat.limits);
-  // Without this, the hosts that were done first would fill up, since they are destinations for the longest.
-  const bool is_filled = host.maintenance == Maintenance::kSettled && PoolLoads::has_its_share(seat.load);
-  const Maintenance maintenance = is_filled ? Maintenance::kFilled : host.maintenance;
+  const Maintenance maintenance =
+      host.maintenance == Maintenance::kSettled
+          ? rank_among_settled(seat.load, used.slots, host.unsettled.slots + seat.held.slots)
+          : host.maintenance;
   if (has_new_record || (seat.kind && seat.kind->offer->maintenance != maintenance))
     seat.kind = in_service ? &kind_of(host, maintenance) : nullptr;
   Resources free = seat.limits - used;

@@ -140,6 +140,19 @@ bool Placement::kept_for_others(const Kind& kind, const Need& need) const {
   return take_slots(one_more, 1, groups) == 0;
 }
 
+bool Placement::has_a_host_for_each(const Demand& demand, size_t besides) const {
+  size_t wanted = besides;
+  for (const auto& [key, each] : demand.classes()) wanted += each.vms;
+  return std::ranges::all_of(demand.classes(), [&](const auto& entry) {
+    size_t hosts = 0;
+    for (const auto& [offer, groups] : open_.offers()) {
+      for (const auto& [least, group] : groups)
+        hosts += fits(**group.by_memory.rbegin(), entry.second.need) ? group.by_memory.size() : 0;
+    }
+    return hosts >= wanted;
+  });
+}
+
 Placement::Unplaced Placement::rehearse(const Names& hosts, const Names& landing) const {
   Draft draft(open_);
   Rests rests;

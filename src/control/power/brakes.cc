@@ -91,7 +91,7 @@ std::optional<PowerHold> Brakes::on_cutting(const Host& host) const {
 }
 
 std::optional<PowerHold> Brakes::on_resuming_vms_of(const Host& host) const {
-  if (context_.awaits_majority() || helpers_.quorum.is_lost()) {
+  if (context_.awaits_majority()) {
     return PowerHold{v1::HostPower::VMS_COULD_NOT_RESUME,
                      "too few voters are up for its VMs to start elsewhere; see `baton cluster show`"};
   }

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "control/hosts/quorum.h"
+#include "control/hosts/sessions.h"
 #include "control/placement/placement.h"
 #include "control/power/table.h"
 
@@ -25,7 +25,6 @@ class Brakes {
   struct Helpers {
     const Membership& membership;
     const Barrier& barrier;
-    const Quorum& quorum;
     Placement& placement;
   };
 

@@ -128,7 +128,7 @@ std::optional<PowerHold> Fencer::advance(Suspect& suspect) {
   if (seems_alive) {
     return PowerHold{v1::HostPower::SEEN_ALIVE,
                      opinion.alive_at != Time::min()
-                         ? "its guests are seen to run; mend its agent, or that agent's network"
+                         ? "the machine or its guests are seen to run; mend its agent, or that agent's network"
                          : "an agent is asking for its name; `baton host show` says why it is refused"};
   }
   return is_due && !suspect.off_by() ? cut_unless_braked(suspect, opinion) : std::nullopt;
@@ -158,6 +158,10 @@ std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const Secon
   if (answering.empty()) {
     return PowerHold{v1::HostPower::POWER_UNKNOWN, "its power cannot be read; if you know that it is off, fence it. " +
                                                        suspect.reading.front().error};
+  }
+  if (opinion.gave_notice) {
+    return PowerHold{v1::HostPower::MAINTENANCE,
+                     "it was sound when its agent ended, and may be rebooting; wait, or start its agent"};
   }
   if (auto hold = helpers_.brakes.on_cutting(suspect.host)) return hold;
   if (!opinion.has_stopped) {

@@ -23,10 +23,12 @@ SecondOpinion::Opinion SecondOpinion::on(const Host& host) {
   alarm_.ring_within(kAskEvery);
   const bool is_read =
       watch.beat && watch.beat->run() == host.record.run() && context_.now() - watch.same_until <= kLongestBreak;
-  return {
-      .alive_at = watch.alive_at,
-      .has_stopped = is_read && watch.same_until - watch.same_since >= time_to_tell(from_ms(watch.beat->interval_ms())),
-      .watched_for = watch.last_asked - watch.first_asked.value_or(watch.last_asked)};
+  const bool gave_notice = is_read && watch.beat->interval_ms() == 0;
+  return {.alive_at = watch.alive_at,
+          .has_stopped = is_read && !gave_notice &&
+                         watch.same_until - watch.same_since >= time_to_tell(from_ms(watch.beat->interval_ms())),
+          .gave_notice = gave_notice,
+          .watched_for = watch.last_asked - watch.first_asked.value_or(watch.last_asked)};
 }
 
 void SecondOpinion::send_questions() {

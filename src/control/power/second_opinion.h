@@ -1,4 +1,4 @@
-// Whether a silent host's guests still run, by its beat on the shared storage (host/beat/beat_file.h).
+// Whether a silent host still runs, by its beat on the shared storage (host/beat/beat_file.h).
 //
 // Controllers have no mount. So the planner asks every controller, and each asks one of its hosts, a different one each
 // time. Any change that any of those witnesses sees is a sign of life.
@@ -17,6 +17,8 @@ class SecondOpinion {
     Time alive_at = Time::min();
     // Its present run has a beat, which has been read without a break until now, and has missed five turns.
     bool has_stopped = false;
+    // That beat has said that it may stop, so it never counts as having stopped.
+    bool gave_notice = false;
     // From the first question to the latest, whether or not any was answered.
     Duration watched_for{};
   };

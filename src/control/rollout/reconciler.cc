@@ -28,6 +28,8 @@ constexpr size_t kMostLookedAt = 256;
 constexpr size_t kMostTriedInVain = 32;
 // At a few migrations each, that is about the fleet's default limit.
 constexpr size_t kMostEmptying = 1000;
+// So that one or two stubborn VMs halt nothing.
+constexpr size_t kFewestHostsJudged = 5;
 constexpr char kFenced[] = "it is fenced";
 constexpr char kUnreachable[] = "it is unreachable";
 
@@ -49,6 +51,26 @@ bool lacked_only_room(const v1::Drain& drain) {
 bool may_be_tried_again(const Rollout& rollout, const RolloutStep& step) {
   if (step.record.round() != rollout.record.round()) return true;
   return !step.record.awaits_resume() && (step.record.drain().empty() || rollout.last_done > step.revision);
+}
+
+// Whether most of the latest window of hosts to be reported or given up had VMs that failed to move. The cause is then
+// hardly those VMs, and each further host's would be disturbed for nothing.
+bool migrations_keep_failing(const Rollout& rollout) {
+  const v1::RolloutLimits& limits = rollout.stored().limits();
+  const size_t judged = std::max<size_t>(limits.max_hosts(), kFewestHostsJudged);
+  const Names& blocked = rollout.hosts_in[RolloutHost::BLOCKED];
+  if (2 * blocked.size() <= judged) return false;
+  const auto& times = rollout.report_times;
+  const uint64_t since = times.size() >= judged ? *std::prev(times.end(), static_cast<ptrdiff_t>(judged)) : 0;
+  size_t failed = 0;
+  size_t lately = 0;
+  for (const std::string& host : blocked) {
+    const cluster::RolloutStepRecord& step = rollout.step(host).record;
+    if (step.reported_at() == 0 || step.round() != rollout.record.round()) continue;
+    ++failed;
+    lately += step.reported_at() >= since;
+  }
+  return 2 * lately > judged && failed >= limits.max_failures();
 }
 
 std::string why_left_behind(const v1::Drain& drain) {
@@ -90,12 +112,12 @@ void RolloutReconciler::pass() {
   next_pass_ = context_.now() + kShortestRest;
   if (!helpers_.membership.planning() || !fleet.ready()) return void(reviews_whole_window_ = true);
   if (std::exchange(reviews_whole_window_, false)) {
-    unplaced_.clear();
+    unplaced_ = {};
     sweep(fleet.hosts().size());
   }
   if (context_.now() >= next_sweep_) sweep(kSweptAtOnce);
   for (const Host* host : std::exchange(to_review_, {})) {
-    unplaced_.erase(host->name);
+    unplaced_.set(*host, is_emptying(*host, fleet) && has_unplaced_vms(*host));
     for (const auto& [name, rollout] : fleet.rollouts()) review(rollout, *host);
   }
   for (const auto& [name, rollout] : fleet.rollouts()) {
@@ -125,11 +147,9 @@ void RolloutReconciler::sweep(size_t most) {
 
 void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   const RolloutStep& step = rollout.step(host.name);
-  const bool is_emptying = step.record.state() == RolloutHost::EMPTYING;
-  if (is_emptying && has_unplaced_vms(host)) unplaced_.insert(host.name);
   if (rollout.revision == 0 || writing_.contains(&host)) return;
   if (step.record.state() == RolloutHost::BLOCKED) return unblock_if_mended(rollout, host);
-  if (!is_emptying && step.record.state() != RolloutHost::READY) return;
+  if (step.record.state() != RolloutHost::EMPTYING && step.record.state() != RolloutHost::READY) return;
   // Its drain and its cordon may not have arrived yet.
   if (context_.fleet.caught_up() < step.revision) return review_soon(host);
   const Drain* drain = context_.fleet.drain(step.record.drain());
@@ -144,7 +164,9 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   if (is_over(drain->stored()) && !emptied) {
     // Others took the room that was foreseen. A host that is done brings more, and so pays for one more try.
     const Retry for_room = rollout.last_done > step.revision ? Retry::kByItself : Retry::kOnceAnotherIsDone;
-    const Retry retry = lacked_only_room(drain->stored()) ? for_room : Retry::kOnResume;
+    const Retry otherwise =
+        drain->stored().state() == v1::Drain::INCOMPLETE ? Retry::kOnResumeAfterFailure : Retry::kOnResume;
+    const Retry retry = lacked_only_room(drain->stored()) ? for_room : otherwise;
     return block(rollout, host, why_left_behind(drain->stored()), retry);
   }
 
@@ -181,10 +203,14 @@ void RolloutReconciler::begin_hosts(const Rollout& rollout) {
   if (context_.now() < next_search_ || context_.fleet.caught_up() < written_at_)
     return alarm_.ring_by(std::max(next_search_, next_pass_));
   std::vector<const Host*> hosts = next_candidates(rollout, most);
-  while (!hosts.empty() && !has_room_for(rollout, hosts)) hosts.resize(hosts.size() / 2);
+  Names rehearsed;
+  for (; !hosts.empty(); hosts.resize(hosts.size() / 2)) {
+    rehearsed = unplaced_.to_rehearse_with(hosts, helpers_.placement);
+    if (has_room_for(rollout, rehearsed)) break;
+  }
   // A search in vain costs the most.
-  next_search_ = context_.now() + (hosts.empty() ? kLongestRest : kRestForEachHost * std::ssize(unplaced_));
-  if (!hosts.empty()) start_drains(rollout, hosts);
+  next_search_ = context_.now() + (hosts.empty() ? kLongestRest : kRestForEachHost * std::ssize(rehearsed));
+  if (!hosts.empty()) migrations_keep_failing(rollout) ? halt(rollout) : start_drains(rollout, hosts);
 }
 
 std::vector<const Host*> RolloutReconciler::next_candidates(const Rollout& rollout, size_t most) {
@@ -229,9 +255,7 @@ void RolloutReconciler::block_if_no_room_will_come(const Rollout& rollout, const
   }
 }
 
-bool RolloutReconciler::has_room_for(const Rollout& rollout, const std::vector<const Host*>& more) const {
-  Names hosts = unplaced_;
-  for (const Host* host : more) hosts.insert(host->name);
+bool RolloutReconciler::has_room_for(const Rollout& rollout, const Names& hosts) const {
   Names landing;
   for (const std::string& name : hosts) {
     for (const Vm* vm : context_.fleet.host(name)->vms) {
@@ -267,6 +291,12 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
   commit(rollout, nullptr, std::move(transaction));
 }
 
+void RolloutReconciler::halt(const Rollout& rollout) {
+  cluster::RolloutRecord record = rollout.record;
+  record.mutable_rollout()->set_state(v1::Rollout::HALTED);
+  commit(rollout, nullptr, {.puts = {{keys::kRollout + rollout.name, record.SerializeAsString()}}});
+}
+
 void RolloutReconciler::block(const Rollout& rollout, const Host& host, const std::string& reason, Retry retry) {
   const cluster::RolloutStepRecord& before = rollout.step(host.name).record;
   if (before.state() == RolloutHost::BLOCKED && before.reason() == reason) return;
@@ -275,7 +305,8 @@ void RolloutReconciler::block(const Rollout& rollout, const Host& host, const st
   step.set_reason(retry == Retry::kByItself ? reason : reason + " (`baton rollout resume` tries it again)");
   if (retry == Retry::kOnceAnotherIsDone) step.set_drain(before.drain());
   step.set_round(rollout.record.round());
-  step.set_awaits_resume(retry == Retry::kOnResume);
+  step.set_awaits_resume(retry >= Retry::kOnResume);
+  if (retry == Retry::kOnResumeAfterFailure) step.set_reported_at(context_.clock.now_ms());
   release(rollout, host, step);
 }
 

@@ -7,6 +7,7 @@
 #include "control/cluster/membership.h"
 #include "control/rollout/host_queue.h"
 #include "control/rollout/spare_room.h"
+#include "control/rollout/unplaced_hosts.h"
 #include "control/status/views.h"
 
 namespace baton::control {
@@ -28,7 +29,7 @@ class RolloutReconciler : public Fleet::Listener {
   void reconsider(const Host& host);
 
  private:
-  enum class Retry { kByItself, kOnceAnotherIsDone, kOnResume };
+  enum class Retry { kByItself, kOnceAnotherIsDone, kOnResume, kOnResumeAfterFailure };
 
   void on_rollout() override;
   void on_rollout_step(const Host& host) override { review_soon(host); }
@@ -44,15 +45,16 @@ class RolloutReconciler : public Fleet::Listener {
   void begin_hosts(const Rollout& rollout);
   std::vector<const Host*> next_candidates(const Rollout& rollout, size_t most);
   bool can_be_tried(const Rollout& rollout, const Host& host);
-  bool has_room_for(const Rollout& rollout, const std::vector<const Host*>& more) const;
+  bool has_room_for(const Rollout& rollout, const Names& hosts) const;
   void block_if_no_room_will_come(const Rollout& rollout, const Host& host);
   void start_drains(const Rollout& rollout, const std::vector<const Host*>& hosts);
+  void halt(const Rollout& rollout);
   void block(const Rollout& rollout, const Host& host, const std::string& reason, Retry retry);
   // Lifts the host's cordon, and writes its next step. With none, it leaves the rollout.
   void release(const Rollout& rollout, const Host& host, const std::optional<cluster::RolloutStepRecord>& next);
   void finish_if_done(const Rollout& rollout);
   void erase_if_old(const Rollout& rollout);
-  // `host` is null for a write that begins hosts, or that ends or erases the rollout.
+  // `host` is null for a write that begins hosts, or that halts, ends or erases the rollout.
   void commit(const Rollout& rollout, const Host* host, store::Transaction transaction);
 
   Context& context_;
@@ -61,8 +63,7 @@ class RolloutReconciler : public Fleet::Listener {
   std::set<const Host*, ByName> to_review_;
   bool reviews_whole_window_ = true;
   std::array<std::string, Rollout::kHostStates> last_swept_;
-  // The emptying hosts that have a VM with no destination yet.
-  Names unplaced_;
+  UnplacedHosts unplaced_;
   // The `host` of each write that is in flight.
   std::set<const Host*> writing_;
   // That of the latest write with no `host`. The next would fail until the watch has brought it.

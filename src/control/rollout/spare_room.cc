@@ -1,6 +1,8 @@
 // Adds up each host's limits, and what is free on those that take VMs.
 #include "control/rollout/spare_room.h"
 
+#include "control/rollout/steps.h"
+
 namespace baton::control {
 namespace {
 
@@ -22,12 +24,6 @@ void take_room_for_vms(std::array<double, 3>& free, const Host& host) {
   }
 }
 
-bool is_emptying(const Host& host, const Fleet& fleet) {
-  return host.cordoned() && std::ranges::any_of(fleet.rollouts(), [&](const auto& entry) {
-           return entry.second.hosts_in[v1::RolloutHost::EMPTYING].contains(host.name);
-         });
-}
-
 }  // namespace
 
 void SpareRoom::on_host_load(const Host& host) {
@@ -35,7 +31,7 @@ void SpareRoom::on_host_load(const Host& host) {
   const Resources limits = host.in_service() ? Resources::of(host.spec()) : Resources{};
   Share share{.capacity = amounts_of(limits)};
   if (host.up() && !host.cordoned()) share.free = amounts_of(limits - fleet_.used_on(host));
-  if (is_emptying(host, fleet_)) take_room_for_vms(share.free, host);
+  if (host.cordoned() && is_emptying(host, fleet_)) take_room_for_vms(share.free, host);
   const Share before = std::exchange(shares_[&host], share);
   add(total_.capacity, before.capacity, -1);
   add(total_.capacity, share.capacity, 1);

@@ -13,6 +13,12 @@ store::Condition unchanged(const Rollout& rollout) {
   return {.key = keys::kRollout + rollout.name, .revision = rollout.revision};
 }
 
+bool is_emptying(const Host& host, const Fleet& fleet) {
+  return std::ranges::any_of(fleet.rollouts(), [&](const auto& entry) {
+    return entry.second.hosts_in[v1::RolloutHost::EMPTYING].contains(host.name);
+  });
+}
+
 void put_step(store::Transaction& transaction, const Rollout& rollout, const std::string& host,
               const cluster::RolloutStepRecord& step) {
   swap_in(transaction, step_key(rollout, host), rollout.step(host).revision, step);

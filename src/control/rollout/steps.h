@@ -8,6 +8,7 @@ namespace baton::control {
 std::string step_key(const Rollout& rollout, const std::string& host);
 // Fails if the rollout has been paused, resumed or ended since the mirror saw it.
 store::Condition unchanged(const Rollout& rollout);
+bool is_emptying(const Host& host, const Fleet& fleet);
 
 void put_step(store::Transaction& transaction, const Rollout& rollout, const std::string& host,
               const cluster::RolloutStepRecord& step);

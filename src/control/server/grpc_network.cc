@@ -7,10 +7,10 @@
 #include "base/log.h"
 #include "base/version.h"
 #include "control/hosts/gossiper.h"
-#include "control/requests/agent_version.h"
 #include "control/requests/bounds.h"
 #include "control/requests/validation.h"
 #include "control/server/outbox.h"
+#include "control/state/agent_version.h"
 #include "security/grpc.h"
 #include "security/grpc_clock.h"
 

@@ -100,26 +100,14 @@ bool Context::is_current(const cluster::VmRecord& record) const {
   return migration::is_current(record, store.position());
 }
 
-bool Context::is_witnessed(const cluster::VmRecord& record, Revision revision) const {
-  const auto covers = [&](const cluster::QuorumRecord::OwnWitness& witness) {
-    return witness.host() == host_to_run(record) && std::cmp_less_equal(revision, witness.revision());
-  };
-  return std::cmp_less_equal(revision, fleet.quorum().witnessed()) ||
-         std::ranges::any_of(fleet.quorum().own_witnesses(), covers);
-}
-
-bool Context::holds_start(const cluster::VmRecord& record, Revision revision) const {
-  if (record.newly_placed()) return awaits_majority() || !is_witnessed(record, revision);
+bool Context::holds_start(const cluster::VmRecord& record) const {
+  if (record.newly_placed()) return awaits_majority();
   if (!awaits_majority() || record.timeline() == store.position().timeline()) return false;
   if (record.has_doubted_after() && record.doubted_after() == fleet.quorum().confirmed_timeline()) return true;
   // A VM leaves a run that has held it only by a migration or a false fence. If the store had lost the arming of that
   // migration, that run's agent would have shown the rollback as it attached.
   const Host* owner = fleet.host(record.owner());
   return !owner || (owner->record.run() != record.running_run() && owner->record.run() != record.epoch_run());
-}
-
-bool Context::holds_pause(const cluster::VmRecord& record, Revision revision) const {
-  return record.attempt().state() == cluster::Attempt::ARMED && !is_witnessed(record, revision);
 }
 
 // The source need have heard nothing since it armed the attempt. The VM may have arrived, and moved on.

@@ -54,13 +54,8 @@ class Context {
   bool is_current(const cluster::VmRecord& record) const;
   // The store may have been rolled back, and too few hosts have attached since to rule that out: see quorum.h.
   bool awaits_majority() const { return fleet.quorum().confirmed_timeline() != store.position().timeline(); }
-  // The VM, whose record is of that revision, may not be started or resumed until they have; or it has a new owner,
-  // and too few hosts could show that yet.
-  bool holds_start(const cluster::VmRecord& record, Revision revision) const;
-  bool holds_start(const Vm& vm) const { return holds_start(vm.record, vm.revision); }
-  bool is_witnessed(const cluster::VmRecord& record, Revision revision) const;
-  // Its attempt is armed, and too few hosts could show that yet.
-  bool holds_pause(const cluster::VmRecord& record, Revision revision) const;
+  // The VM may not be started or resumed until they have, since the store may have lost its deletion.
+  bool holds_start(const cluster::VmRecord& record) const;
   // For a record whose attempt may just have been ended by its destination's refusal, or by a fence.
   void doubt_refusal(const cluster::VmRecord& before, cluster::VmRecord& after) const;
 
@@ -107,7 +102,7 @@ inline bool unknown(const store::Outcome& outcome) {
 // Adds a compare-and-swap of one key, where revision 0 means that it is absent.
 void swap_in(store::Transaction& transaction, const std::string& key, Revision revision,
              const google::protobuf::MessageLite& value);
-// Adds a compare-and-swap of a VM's record, and keeps the key that guards its journal in step.
+// Adds a compare-and-swap of a VM's record.
 void swap_in(store::Transaction& transaction, const cluster::VmRecord& before, Revision revision,
              const cluster::VmRecord& after);
 // Adds the erasure of all that the store holds of a VM.

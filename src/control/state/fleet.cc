@@ -144,6 +144,7 @@ void Index::set(const std::string& group, const std::string& name, bool member) 
 }
 
 void Fleet::on_put(const store::Entry& entry) {
+  key_sample_.on_key(entry.key, true);
   const Revision* created = find(unwatched_, entry.key);
   if (created && *created <= entry.revision) unwatched_.erase(entry.key);
   put(entry);
@@ -155,6 +156,7 @@ void Fleet::put(const store::Entry& entry) {
 }
 
 void Fleet::on_erase(const std::string& key, Revision revision) {
+  key_sample_.on_key(key, false);
   if (revision > caught_up_) erased_[key] = std::max(erased_[key], revision);
   apply(key, nullptr, revision);
 }
@@ -402,9 +404,6 @@ void Fleet::index(const Vm& vm, bool present) {
   if (!vm.record.deleting()) vms_by_missing_in_[vm.record.missing_in()] += step;
   if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
   if (vm.record.deleting() || !vm.record.leftovers().empty()) set_member(untidy_, vm.name, present);
-  if (vm.record.newly_placed() || vm.record.attempt().state() == cluster::Attempt::ARMED) {
-    set_member(to_witness_, {vm.revision, vm.name}, present && vm.record.generation() == generation_);
-  }
   for (const auto& name : hosts_named(vm.record)) {
     Host& host = host_entry(name);
     const bool owner = name == vm.record.owner();
@@ -544,6 +543,8 @@ void Fleet::apply_rollout(const std::string& name, const std::string* value, Rev
   for (auto& [host_name, host] : hosts_) {
     if (match_rollouts(host)) unannounced_.push_back(&host);
   }
+  // Its own hosts are announced first. Until then they rank above all that have been.
+  std::ranges::stable_sort(unannounced_, {}, &Host::maintenance);
 }
 
 void Fleet::apply_rollout_step(const std::string& path, const std::string* value, Revision revision) {

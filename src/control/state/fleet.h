@@ -15,6 +15,7 @@
 #include "baton/control.pb.h"
 #include "control/state/resources.h"
 #include "control/state/rollouts.h"
+#include "store/slices.h"
 #include "store/store.h"
 
 namespace baton::control {
@@ -61,8 +62,10 @@ enum class Maintenance : uint8_t {
   kNone,
   // A rollout is under way, and has nothing more to do with this host.
   kSettled,
-  // The same, and it holds its share of its pool's load. Only placement tells these two apart.
+  // The same, and it holds its share of its pool's load, or its link is busy. Only placement tells these three apart.
   kFilled,
+  // It would hold its share even with a VM less.
+  kOverfilled,
   // It was reported done, but its agent has not answered since.
   kUnconfirmed,
   // It has yet to be begun, so a VM that is put there will have to move again.
@@ -244,6 +247,7 @@ class Fleet : public store::Store::Follower {
 
   bool ready() const { return ready_; }
   Revision caught_up() const { return caught_up_; }
+  const store::KeySample& key_sample() const { return key_sample_; }
   // The newest change that a client or a host could have been shown.
   Revision shown() const { return shown_; }
   // For a new moment: the newest revision here, and then the low bits of `counter` to tell apart those that share it.
@@ -317,8 +321,6 @@ class Fleet : public store::Store::Follower {
   // Empty if the store's is of another generation.
   const cluster::QuorumRecord& quorum() const { return quorum_; }
   Revision quorum_revision() const { return quorum_revision_; }
-  // The VMs of this generation that need the voters to witness their records (quorum.h), by those records' revisions.
-  const std::set<std::pair<Revision, std::string>>& vms_to_witness() const { return to_witness_; }
   // How many VMs' records are of that generation; and how many were found to be missing in it.
   size_t vms_of(uint64_t generation) const { return count_in(vms_by_generation_, generation); }
   size_t vms_missing_in(uint64_t generation) const { return count_in(vms_by_missing_in_, generation); }
@@ -397,6 +399,7 @@ class Fleet : public store::Store::Follower {
   // Keys that only an outcome has brought. One that the watch passes without delivering was erased while the watch
   // was down, and nothing else will ever say so.
   std::map<std::string, Revision> unwatched_;
+  store::KeySample key_sample_;
 
   std::map<std::string, Host> hosts_;
   std::map<std::string, Vm> vms_;
@@ -441,7 +444,6 @@ class Fleet : public store::Store::Follower {
   Names removed_;
   Names lists_cut_short_;
   Names unaccounted_;
-  std::set<std::pair<Revision, std::string>> to_witness_;
   Names unstartable_;
   Names untidy_;
   Counts vms_by_generation_;

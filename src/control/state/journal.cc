@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "control/state/agent_version.h"
 #include "control/state/context.h"
 #include "control/state/keys.h"
 #include "hypervisor/backends.h"
@@ -34,6 +35,15 @@ bool Journal::fits(const journal::Entry& entry, const v1::VmSpec& spec) {
   if (entry.compacts()) return size <= kLargestSnapshot + kSnapshotForEachDevice * devices;
   return entry.from() / kInputsBetweenSnapshots == entry.to() / kInputsBetweenSnapshots &&
          size <= kLargestEntry + kEntryForEachDevice * devices;
+}
+
+void Journal::on_new_process(cluster::VmRecord& record, const v1::HostSpec& host, const journal::Entry& snapshot) {
+  record.set_journal_on_storage(hypervisor::has_journal(record.spec()) && keeps_journals_on_storage(host) &&
+                                !snapshot.compacts());
+}
+
+bool Journal::may_start(const cluster::VmRecord& record, const v1::HostSpec& host) {
+  return !record.journal_on_storage() || keeps_journals_on_storage(host);
 }
 
 void Journal::on_record_change(store::Transaction& transaction, const cluster::VmRecord& before,

@@ -1,4 +1,5 @@
-// A VM's journal in the store, which a simulated guest has in place of a disk (proto/baton/journal.proto).
+// A VM's journal in the store. Only processes of versions before 0.3, and peers of another make, append to one.
+// Any other is given it as it starts, and carries it over to the guests' storage (simulation/journal/journal.h).
 //
 // The journal must change in the same write as the VM's record, so each method adds to its caller's transaction.
 // For a backend that has no journal, they add nothing.
@@ -27,6 +28,10 @@ class Journal {
 
   // Whether a host may give that entry for such a VM.
   static bool fits(const journal::Entry& entry, const v1::VmSpec& spec);
+  // The record has been given to a process on that host. `snapshot` is what that has supplied, if anything.
+  static void on_new_process(cluster::VmRecord& record, const v1::HostSpec& host, const journal::Entry& snapshot);
+  // False if that host would start the VM from the store's journal, and the storage's is newer.
+  static bool may_start(const cluster::VmRecord& record, const v1::HostSpec& host);
   // Keeps the key that says who may append in step with the record.
   static void on_record_change(store::Transaction& transaction, const cluster::VmRecord& before,
                                const cluster::VmRecord& after);

@@ -31,6 +31,29 @@ std::optional<v1::Failure> why_stuck(const Vm& vm, const Reports& reports) {
                  fmt::format("host {} has yet to say whether it runs the VM", attempt.destination()));
 }
 
+bool is_destination(const Host& host, const Names& sources) {
+  return host.up() && !host.cordoned() && !sources.contains(host.name);
+}
+
+// The search ends at the first destination that would hold no source back.
+Rate limit_of_destinations(const Names& sources, const Fleet& fleet) {
+  Rate fastest_source;
+  bool all_declared = true;
+  for (const std::string& name : sources) {
+    const Rate link = fleet.link_capacity(*fleet.host(name));
+    all_declared &= link.known();
+    fastest_source = std::max(fastest_source, link);
+  }
+  Rate fastest;
+  for (const auto& [name, host] : fleet.hosts()) {
+    if (!is_destination(host, sources)) continue;
+    const Rate link = fleet.link_capacity(host);
+    if (!link.known() || (all_declared && link >= fastest_source)) return {};
+    fastest = std::max(fastest, link);
+  }
+  return fastest;
+}
+
 }  // namespace
 
 Feasibility::Feasibility(const v1::Drain& drain, const Names& hosts, const Fleet& fleet, const Reports& reports)
@@ -38,15 +61,14 @@ Feasibility::Feasibility(const v1::Drain& drain, const Names& hosts, const Fleet
       reports_(reports),
       settings_(drain.settings()),
       overrides_(drain.overrides()),
-      drain_cap_(Rate::of(Bytes{drain.limits().cap_bytes_per_s()}, 1s)) {
-  bool all_declared = true;
-  for (const auto& [name, host] : fleet.hosts()) {
-    if (!host.up() || host.cordoned() || hosts.contains(name)) continue;
-    racks_with_destinations_.insert(host.spec().rack());
-    all_declared &= fleet.link_capacity(host).known();
-    fastest_destination_ = std::max(fastest_destination_, fleet.link_capacity(host));
+      drain_cap_(Rate::of(Bytes{drain.limits().cap_bytes_per_s()}, 1s)),
+      fastest_destination_(limit_of_destinations(hosts, fleet)) {
+  Names racks;
+  for (const std::string& name : hosts) racks.insert(fleet.host(name)->spec().rack());
+  const auto takes_vms = [&](const std::string& name) { return is_destination(*fleet.host(name), hosts); };
+  for (const std::string& rack : racks) {
+    if (std::ranges::any_of(fleet.hosts_in_rack(rack), takes_vms)) racks_with_destinations_.insert(rack);
   }
-  if (!all_declared) fastest_destination_ = {};
 }
 
 Feasibility::Limit Feasibility::slowest_limit(const Host& source) const {

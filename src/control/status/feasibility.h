@@ -9,7 +9,6 @@ namespace baton::control {
 
 class Feasibility {
  public:
-  // Takes one look at every host.
   Feasibility(const v1::Drain& drain, const Names& hosts, const Fleet& fleet, const Reports& reports);
 
   std::optional<v1::Failure> obstacle_to(const Vm& vm, const Host& source) const;
@@ -30,8 +29,9 @@ class Feasibility {
   const v1::Settings settings_;
   const v1::Overrides overrides_;
   const Rate drain_cap_;
-  // Unknown unless every destination's link is declared.
+  // Unknown unless every destination's link is declared, and may be slower than a source's.
   Rate fastest_destination_;
+  // Of the sources' racks.
   Names racks_with_destinations_;
 };
 

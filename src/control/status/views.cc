@@ -80,16 +80,7 @@ bool Views::is_missing(const Vm& vm) const {
 }
 
 bool Views::is_held(const Vm& vm) const {
-  // The voters witness a new owner within moments, if enough of them are up.
-  const auto& voters = fleet_.quorum().voters();
-  const auto up =
-      std::ranges::count_if(voters, [&](const auto& name) { return fleet_.host(name) && fleet_.host(name)->up(); });
-  if (!context_.awaits_majority() && 2 * up >= voters.size()) return false;
-  return context_.holds_start(vm) && vm.owner->up() && !is_said_to_run(vm);
-}
-
-bool Views::awaits_voters(const Vm& vm) const {
-  return is_held(vm) || (context_.holds_start(vm) && vm.owner->up() && !is_said_to_run(vm) && quorum_.awaited() > 0);
+  return context_.holds_start(vm.record) && vm.owner->up() && !is_said_to_run(vm);
 }
 
 std::string Views::wait_after_restore(const Vm& vm) const {
@@ -110,10 +101,6 @@ std::string Views::wait_after_restore(const Vm& vm) const {
     return fmt::format("waiting for host {} to confirm that it runs the VM", vm.owner->name);
   if (!is_missing(vm))
     return waiting_for_host(vm.owner->name, "say whether it runs the VM, since the store was restored");
-  if (const absl::Status status = check_all_reported(/*for_a_name=*/false, context_); !status.ok()) {
-    return fmt::format("no host has said that it runs the VM, and it may run on one that is away: {}",
-                       std::string(status.message()));
-  }
   return fmt::format(
       "the store was restored, and no host has said that it runs the VM. It may run on one that is away, "
       "or that joined after the backup. If it runs nowhere, `baton vm recover {}`",
@@ -157,7 +144,7 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(obstacle->why());
   } else if (in_doubt(vm)) {
     view.set_waiting_for(doubt_of(vm));
-  } else if (awaits_voters(vm)) {
+  } else if (is_held(vm)) {
     view.set_waiting_for(fmt::format(
         "waiting for a majority of hosts {}, which would show a rollback of the store. Bring back those that "
         "are away, or fence and remove those that are gone; if none is, see \"Hosts are awaited\" in the "
@@ -194,7 +181,7 @@ std::string Views::wait_for_room(const Vm& vm) const {
 
 std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
   if (!migration.record.released_vm()) {
-    if (!context_.is_current(vm.record) || awaits_voters(vm)) return of(vm).waiting_for();
+    if (!context_.is_current(vm.record) || is_held(vm)) return of(vm).waiting_for();
     if (const cluster::ClaimObstacle* obstacle = reports_.claim_obstacle(vm)) return obstacle->why();
     if (in_doubt(vm)) return doubt_of(vm);
   }

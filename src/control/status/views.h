@@ -46,8 +46,6 @@ class Views {
   bool is_missing(const Vm& vm) const;
   // It is down, and may not start until more hosts have attached: see quorum.h.
   bool is_held(const Vm& vm) const;
-  // The same, or they are up and have yet to sync.
-  bool awaits_voters(const Vm& vm) const;
   std::string wait_after_restore(const Vm& vm) const;
   std::string doubt_of(const Vm& vm) const;
   // Empty unless the only room for it is on a host that is away.

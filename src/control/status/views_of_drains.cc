@@ -60,14 +60,6 @@ v1::Failure source_is_down(const Host& host) {
   return failure;
 }
 
-v1::Failure voters_are_away(const Quorum& quorum) {
-  v1::Failure failure;
-  failure.set_reason(v1::REASON_DEADLINE);
-  failure.set_detail("no VM moves without a majority of hosts " + quorum.describe_voters());
-  failure.set_advice("see \"Hosts are awaited\" in the runbook");
-  return failure;
-}
-
 // An attempt that was lost leaves all of the VM to send.
 void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::Work& work, DrainForecast& forecast) {
   ++work.moving;
@@ -243,7 +235,13 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     if (!vm || !drain.hosts.contains(vm->record.owner())) continue;
     return fmt::format("waiting for {} to leave host {}, to make room for {}", aside.vm(), aside.source(), vm->name);
   }
-  return "waiting for a destination with room, or to try a failed VM again";
+  if (!census.queued) return "waiting for a VM that is on its way to one of its hosts";
+  const Vm& vm = *census.queued;
+  if (standing_of(vm, drain, fleet_, placement_).retry_at > context_.clock.now_ms())
+    return fmt::format("waiting to try VM {} again", vm.name);
+  if (placement_.choose(Wish::to_migrate(vm, fleet_)).host)
+    return fmt::format("waiting for the planner to get to VM {}, for which there is room", vm.name);
+  return fmt::format("waiting for a destination with room for VM {}", vm.name);
 }
 
 const v1::Drain& Views::recount(const Drain& drain) const {
@@ -361,7 +359,6 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& lan
   drain.set_vms_total(landing.size());
   drain.set_state(v1::Drain::DRY_RUN);
   const Feasibility feasibility(drain, hosts, fleet_, reports_);
-  const auto for_all = quorum_.is_lost() ? std::optional{voters_are_away(quorum_)} : std::nullopt;
   std::set<const Vm*> judged;
   for (const auto& [vm, failure] : placement_.rehearse(hosts, landing)) {
     judged.insert(vm);
@@ -374,7 +371,7 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& lan
     for (const Vm* vm : host.vms) {
       const bool would_start = host.up() && (vm->owner == &host || landing.contains(vm->name));
       if (would_start && judged.insert(vm).second) {
-        const auto obstacle = for_all ? for_all : feasibility.obstacle_to(*vm, host);
+        const auto obstacle = feasibility.obstacle_to(*vm, host);
         if (obstacle) add_blocker(drain, vm->name, host, *obstacle);
       }
       if (vm->owner != &host) continue;

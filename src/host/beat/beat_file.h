@@ -1,5 +1,6 @@
-// A host's beat: a small file on the shared storage, which changes for as long as the host has guests that run and no
-// controller. It is the second opinion that keeps a sound host's power from being cut (docs/fencing.md).
+// A host's beat: a small file on the shared storage, which changes for as long as the host runs and has no controller.
+// It is the second opinion that keeps a sound host's power from being cut (docs/fencing.md). It stops without notice
+// only if the machine does.
 //
 // baton-beat writes it, since that outlives the agent. It also writes it once for each run, to show that it would.
 #pragma once
@@ -17,6 +18,7 @@ inline constexpr const char* kBeatsFolder = "beats";
 
 struct BeatFile {
   uint64_t run = 0;
+  // 0 gives notice that there may be no further beat, as in a reboot.
   uint32_t interval_ms = 0;
   uint64_t stamp = 0;
 

@@ -5,12 +5,20 @@
 #include <sys/file.h>
 #include <sys/wait.h>
 
+#include <thread>
+
 #include "base/descriptor.h"
 #include "base/log.h"
 #include "base/system_error.h"
 #include "hypervisor/ipc/spawn.h"
 
 namespace baton::host {
+namespace {
+
+// The storage may hang.
+constexpr Duration kLongestWaitForNotice = 3s;
+
+}  // namespace
 
 BeatKeeper::BeatKeeper(const HostName& host, std::filesystem::path run_dir, const std::filesystem::path& storage_dir)
     : run_dir_(std::move(run_dir)), orders_{.agent = ::getpid(), .host = host.value, .storage_dir = storage_dir} {
@@ -31,6 +39,22 @@ void BeatKeeper::on_heartbeat(RunNumber run, const cluster::ControllerHeartbeat&
   has_warned_ = false;
 } catch (const std::system_error& error) {
   if (!std::exchange(has_warned_, true)) log::warning("cannot keep the host's beat", {{"error", error.what()}});
+}
+
+void BeatKeeper::give_notice() try {
+  // They may be an earlier agent's.
+  std::optional<BeatOrders> orders = BeatOrders::read(run_dir_);
+  if (!orders || orders->interval_ms == 0) return;
+  const std::filesystem::path awaited = run_dir_ / BeatOrders::kNoticeAwaited;
+  std::ofstream{awaited}.close();
+  orders->agent = 0;
+  orders->beat_from_ms = 0;
+  orders->write(run_dir_);
+  start_unless_running();
+  const Time limit = Time::clock::now() + kLongestWaitForNotice;
+  while (std::filesystem::exists(awaited) && Time::clock::now() < limit) std::this_thread::sleep_for(10ms);
+} catch (const std::system_error& error) {
+  log::warning("cannot give notice in the host's beat", {{"error", error.what()}});
 }
 
 void BeatKeeper::start_unless_running() {

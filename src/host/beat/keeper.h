@@ -14,6 +14,8 @@ class BeatKeeper {
 
   void set_cluster(const ClusterId& cluster) { orders_.cluster = cluster.value; }
   void on_heartbeat(RunNumber run, const cluster::ControllerHeartbeat& heartbeat);
+  // The agent was told to stop, which is how a reboot begins. Waits a moment for the beat to say so.
+  void give_notice();
 
  private:
   void start_unless_running();

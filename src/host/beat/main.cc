@@ -16,37 +16,22 @@ namespace fs = std::filesystem;
 
 constexpr Duration kLookEvery = 250ms;
 
-enum class Life { kGone, kStopped, kRunning };
+volatile std::sig_atomic_t was_signalled = 0;
 
-Life life_of(pid_t process) {
+bool exists(pid_t process) {
   std::string status;
-  if (!std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), status)) return Life::kGone;
+  if (!std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), status)) return false;
   const char state = status.at(status.rfind(')') + 2);
-  return state == 'Z' || state == 'X' ? Life::kGone : state == 'T' ? Life::kStopped : Life::kRunning;
-}
-
-// A real guest runs in QEMU, which goes on while the VM's first process is stopped. They share a process group.
-Life life_of_vm(pid_t leader) {
-  if (const Life life = life_of(leader); life != Life::kStopped) return life;
-  std::error_code error;
-  for (fs::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
-    pid_t process = 0;
-    std::istringstream(entry->path().filename().string()) >> process;
-    if (process > 0 && ::getpgid(process) == leader && life_of(process) == Life::kRunning) return Life::kRunning;
-  }
-  return Life::kStopped;
+  return state != 'Z' && state != 'X';
 }
 
 // To test a VM's lock would be to take it for a moment, which could keep the agent from starting that VM.
-Life liveliest_vm(const fs::path& run_dir) {
-  Life liveliest = Life::kGone;
+bool has_vms(const fs::path& run_dir) {
   std::error_code error;
-  for (fs::directory_iterator entry(run_dir, error), end; entry != end && liveliest != Life::kRunning;
-       entry.increment(error)) {
-    if (const auto pid = hypervisor::RunFolder(entry->path()).noted_pid())
-      liveliest = std::max(liveliest, life_of_vm(*pid));
+  for (fs::directory_iterator entry(run_dir, error), end; entry != end; entry.increment(error)) {
+    if (const auto pid = hypervisor::RunFolder(entry->path()).noted_pid(); pid && exists(*pid)) return true;
   }
-  return liveliest;
+  return false;
 }
 
 bool write_beat(const BeatOrders& orders, const BeatFile& beat) try {
@@ -61,20 +46,26 @@ bool write_beat(const BeatOrders& orders, const BeatFile& beat) try {
 
 void keep_beating(const fs::path& run_dir) {
   BeatFile last;
+  std::optional<uint64_t> signalled_in_run;
   for (BeatOrders orders;; std::this_thread::sleep_for(kLookEvery)) {
     const std::optional<BeatOrders> latest = BeatOrders::read(run_dir);
     orders = latest.value_or(orders);
     const uint64_t now_ms = to_ms(Time::clock::now().time_since_epoch());
-    // Without its run directory it cannot see the VMs. A beat of no run is no evidence that they have stopped.
+    // A beat of no run is no evidence that the host has stopped.
     if (!latest || orders.interval_ms == 0) return void(write_beat(orders, {.stamp = now_ms}));
-    bool is_due = last.run != orders.run || last.interval_ms != orders.interval_ms;
-    if (now_ms >= std::max(orders.beat_from_ms, last.stamp + orders.interval_ms)) {
-      const Life vms = liveliest_vm(run_dir);
-      if (vms == Life::kGone && life_of(orders.agent) == Life::kGone) return;
-      is_due |= vms == Life::kRunning;
+    if (was_signalled) {
+      was_signalled = 0;
+      signalled_in_run = orders.run;
     }
-    const BeatFile beat{orders.run, orders.interval_ms, now_ms};
-    if (is_due && write_beat(orders, beat)) last = beat;
+    const bool is_due = now_ms >= std::max(orders.beat_from_ms, last.stamp + orders.interval_ms);
+    const bool is_last = is_due && !exists(orders.agent) && !has_vms(run_dir);
+    const bool gives_notice = is_last || orders.agent == 0 || signalled_in_run == orders.run;
+    const BeatFile beat{orders.run, gives_notice ? 0 : orders.interval_ms, now_ms};
+    if (!is_due && beat.run == last.run && beat.interval_ms == last.interval_ms) continue;
+    if (!write_beat(orders, beat)) continue;
+    last = beat;
+    if (std::error_code error; gives_notice) fs::remove(run_dir / BeatOrders::kNoticeAwaited, error);
+    if (is_last) return;
   }
 }
 
@@ -87,7 +78,7 @@ int main(int argc, char** argv) {
     std::fputs("baton-beat is a part of a host, which baton-host starts. See `baton fencing --help`.\n", stderr);
     return 2;
   }
-  // If it ended before the VMs did, their host could lose its power.
-  for (const int signal : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal, SIG_IGN);
+  // The machine may be going down. Until it does, its VMs may run, so the beat goes on.
+  for (const int signal : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal, [](int) { baton::host::was_signalled = 1; });
   baton::host::keep_beating(argv[2]);
 }

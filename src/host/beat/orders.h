@@ -12,7 +12,10 @@ namespace baton::host {
 struct BeatOrders {
   // No VM's name starts with a dot.
   static constexpr const char* kFile = ".beat";
+  // An agent that stops creates this, and baton-beat removes it once it has given notice.
+  static constexpr const char* kNoticeAwaited = ".beat.notice";
 
+  // 0: it was stopped on purpose.
   pid_t agent = 0;
   uint64_t run = 0;
   // 0: the host has no power device any more.

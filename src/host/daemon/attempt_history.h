@@ -1,4 +1,4 @@
-// The events of a history (docs/records.md) that tell of one host's part in an attempt.
+// The events of a history (workloads/README.md) that tell of one host's part in an attempt.
 #pragma once
 
 #include <vector>

@@ -30,6 +30,9 @@ struct DiskCall {
     kStorageCreate,
     kStorageRead,
     kStorageReadNewest,
+    kStorageWrite,
+    kStorageTruncate,
+    kStorageRemoveFolder,
   };
 
   Kind kind = kRelease;

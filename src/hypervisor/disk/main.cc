@@ -33,6 +33,18 @@ storage::Result use_storage(const DiskCall& call, std::string_view given) try {
   fs::path path = take();
   if (call.kind != DiskCall::kStorageRead || path != storage::kClusterIdFile) folder.require(cluster);
   if (call.kind == DiskCall::kStorageCreate) return {folder.create(path, given) ? kOk : kExists};
+  if (call.kind == DiskCall::kStorageWrite) {
+    folder.write(path, call.offset, given);
+    return {kOk};
+  }
+  if (call.kind == DiskCall::kStorageTruncate) {
+    folder.truncate(path, call.offset);
+    return {kOk};
+  }
+  if (call.kind == DiskCall::kStorageRemoveFolder) {
+    folder.remove_folder(path);
+    return {kOk};
+  }
 
   uint64_t number = 0;
   if (call.kind == DiskCall::kStorageReadNewest) {
@@ -95,6 +107,9 @@ class Server {
       case DiskCall::kStorageCreate:
       case DiskCall::kStorageRead:
       case DiskCall::kStorageReadNewest:
+      case DiskCall::kStorageWrite:
+      case DiskCall::kStorageTruncate:
+      case DiskCall::kStorageRemoveFolder:
         result = to_bytes(use_storage(call, given));
         return true;
     }

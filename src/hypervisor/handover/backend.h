@@ -92,9 +92,9 @@ class Backend {
   // The rest are called only after boot() or arrive().
   virtual Sender& sender() = 0;
   virtual const v1::VmSpec& spec() const = 0;
-  // For a backend with a journal: a compacting entry that ends with the latest input, and two commands.
-  virtual std::optional<journal::Entry> journal_snapshot() { return std::nullopt; }
-  virtual void on_appended(const journal::Appended& /*appended*/) {}
+  // vm.Standing.arrival. It is asked for once, straight after arrive().
+  virtual std::string describe_arrival() { return ""; }
+  virtual void on_claimed(const vm::Claimed& /*claimed*/) {}
   virtual void on_checkpoint(Bytes /*allowance*/) {}
   // For a real guest.
   virtual void on_shut_down() {}

@@ -9,12 +9,13 @@ void Handover::on_command(const vm::Command& command) {
     if (!destination_->granted()) return;
     destination_.reset();
     backend_.arrive(arriving_by_);
-    if (auto snapshot = backend_.journal_snapshot()) *standing_.mutable_arrival() = std::move(*snapshot);
+    standing_.set_arrival(backend_.describe_arrival());
     on_first_run("migration");
   } else if (!source_) {
     on_first_command(command);
-  } else if (command.has_appended()) {
-    backend_.on_appended(command.appended());
+  } else if (command.has_claimed()) {
+    standing_.clear_arrival();
+    backend_.on_claimed(command.claimed());
   } else if (command.has_checkpoint()) {
     backend_.on_checkpoint(Bytes{command.checkpoint().bytes()});
   } else if (command.has_shut_down()) {
@@ -70,7 +71,6 @@ void Handover::describe() {
   vm::Description& description = *event.mutable_described();
   *description.mutable_spec() = backend_.spec();
   description.set_newest_attempt(source_->newest_attempt());
-  if (auto snapshot = backend_.journal_snapshot()) *description.mutable_snapshot() = std::move(*snapshot);
   outbox_.tell(0, std::move(event));
 }
 

@@ -9,11 +9,12 @@
 namespace baton::hypervisor {
 
 VmArguments parse_vm_arguments(int argc, char** argv) {
-  static constexpr std::array<option, 8> kOptions{{{"vm", required_argument, nullptr, 'v'},
+  static constexpr std::array<option, 9> kOptions{{{"vm", required_argument, nullptr, 'v'},
                                                    {"host", required_argument, nullptr, 'o'},
                                                    {"run-dir", required_argument, nullptr, 'r'},
                                                    {"data-dir", required_argument, nullptr, 'd'},
                                                    {"history", required_argument, nullptr, 'h'},
+                                                   {"storage-dir", required_argument, nullptr, 's'},
                                                    {"image-dir", required_argument, nullptr, 'i'},
                                                    {"feature", required_argument, nullptr, 'f'}}};
   VmArguments arguments;
@@ -24,6 +25,7 @@ VmArguments parse_vm_arguments(int argc, char** argv) {
     if (letter == 'r') arguments.run_dir = optarg;
     if (letter == 'd') arguments.data_dir = optarg;
     if (letter == 'h') arguments.history = optarg;
+    if (letter == 's') arguments.storage_dir = optarg;
     if (letter == 'i') arguments.image_dir = optarg;
     if (letter == 'f') arguments.features.insert(optarg);
   }

@@ -15,6 +15,8 @@ struct VmArguments {
   std::filesystem::path run_dir;
   std::filesystem::path data_dir;
   std::filesystem::path history;
+  // For simulated guests: the storage that all hosts share.
+  std::filesystem::path storage_dir;
   // For real guests: the one folder whose files a spec may name, and the host's v1.HostSpec.features.
   std::filesystem::path image_dir;
   std::set<std::string> features;

@@ -33,9 +33,9 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
     if (view.record().attempt().cancel() && record().has_attempt())
       view_.mutable_record()->mutable_attempt()->set_cancel(true);
   }
-  view_.set_pause_held(view.pause_held());
   if (view.revision() <= view_.revision()) return;
   const bool new_epoch = view.record().epoch() != record().epoch();
+  if (view.record().id() != record().id()) eraser_.reset();
   // A new VM of the same name may count its epochs and attempts from lower down.
   if (view.record().id() != record().id() && !has_process()) {
     newest_epoch_started_ = joined_ = reinstated_ = 0;
@@ -97,6 +97,7 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
     if (event.has_found()) on_found(now, event.found(), actions);
     renounced_ = std::max(renounced_, standing_.gave_up_to());
     standing_ = event.has_found() ? event.found() : event.running();
+    claim_.set_arrival(std::move(*standing_.mutable_arrival()));
     process_ = Process::kHeld;
     failed_starts_ = 0;
     trouble_.clear();
@@ -115,6 +116,10 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
   if (event.has_hung() && !event.faulty_devices().empty()) {
     actions.note("device_hung", name_devices({event.faulty_devices().begin(), event.faulty_devices().end()}));
   }
+  if (event.has_storage_trouble()) {
+    actions.note(event.storage_trouble().empty() ? "guest_storage_back" : "guest_storage_lost",
+                 event.storage_trouble());
+  }
   if (event.has_failed()) {
     trouble_ = event.failed();
     actions.note("process_failed", trouble_);
@@ -124,6 +129,7 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
 }
 
 void Custody::on_found(Time now, const vm::Standing& standing, Actions& actions) {
+  told_claim_ = 0;
   if (process_ == Process::kSilent && standing.paused_for_us() != 0)
     found_pause_ = {.attempt = standing.gave_up_to(), .began = now - from_us(standing.paused_for_us())};
   // The storage is not that of another cluster's VM.
@@ -194,8 +200,7 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
   Time due = kNever;
   if (source_) {
     const bool open = record_holds(source_->attempt());
-    open ? source_->on_record(record().attempt(), view_.pause_held(), actions)
-         : source_->on_record_closed(now, actions);
+    open ? source_->on_record(record().attempt(), actions) : source_->on_record_closed(now, actions);
     source_->on_claim(source_->wants_claim() && claim_.shares_with(successor()), claim_.obstacle().why());
     due = source_->advance(now, flow, actions);
     if (source_->granted() && !open && owns()) source_->on_refused(now);
@@ -285,6 +290,7 @@ vm::Identity Custody::identity() const {
   identity.set_vm_id(record().id());
   identity.set_lineage(record().lineage());
   *identity.mutable_forebears() = record().forebears();
+  identity.set_journal(record().journal());
   return identity;
 }
 

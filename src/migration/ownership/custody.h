@@ -15,6 +15,7 @@
 #include "migration/protocol/destination.h"
 #include "migration/protocol/source.h"
 #include "storage/claimant.h"
+#include "storage/eraser.h"
 
 namespace baton::migration {
 
@@ -61,7 +62,7 @@ class Custody {
   const std::string& started_from() const { return standing_.from(); }
   uint64_t process_epoch() const { return standing_.epoch(); }
   const std::string& trouble() const { return trouble_; }
-  const cluster::ClaimObstacle& claim_obstacle() const { return claim_.obstacle(); }
+  const cluster::ClaimObstacle& claim_obstacle() const;
   // The source has asked for a turn to pause, and must get none until the storage has answered this host.
   bool withholds_turn(Time now) const;
 
@@ -84,6 +85,7 @@ class Custody {
   void end_attempt(Actions& actions);
   Wish reconcile(Time now, Actions& actions);
   Wish without_process(Time now, Actions& actions);
+  Wish remove_once_erased();
   Wish receive(Actions& actions);
   Wish with_process(Time now, Actions& actions);
   Wish leave_unrecorded(Actions& actions);
@@ -96,6 +98,7 @@ class Custody {
   Time request(Time now, const Wish& wish, Actions& actions);
 
   Time advance_claim(Time now, Actions& actions);
+  void tell_process_of_claim(Actions& actions);
   storage::Claimant::Need claim_needed() const;
   claims::Holder holder(uint64_t epoch, uint64_t arrived_by) const;
   claims::Holder successor() const;
@@ -117,7 +120,11 @@ class Custody {
 
   const HostFacts& host_;
   storage::Claimant claim_;
+  // From when a VM that is being deleted has no process left, until it has one again or its record changes.
+  std::unique_ptr<storage::Eraser> eraser_;
   std::string noted_obstacle_;
+  // The number of the last claim that the process was told of.
+  uint64_t told_claim_ = 0;
   // The record lets the copy that gave up resume, as of the last `advance`.
   bool wants_to_resume_ = false;
 

@@ -11,8 +11,14 @@ using Need = storage::Claimant::Need;
 Time Custody::advance_claim(Time now, Actions& actions) {
   const Need need = claim_needed();
   const bool has_successor = need == Need::kShare || need == Need::kResume;
-  const Time due = claim_.advance(now, need, has_successor ? successor() : claims::Holder{});
-  const cluster::ClaimObstacle& obstacle = claim_.obstacle();
+  if (has_process() || !may_remove(record(), host_.name)) eraser_.reset();
+  // The process's end is written only after the erasure. An operator may have deleted the VM in order to adopt another
+  // copy, which would otherwise claim it, find this one's writes, and exit as stale.
+  const Time due = eraser_ && !eraser_->finished() && claim_.registered()
+                       ? eraser_->advance(now)
+                       : claim_.advance(now, need, has_successor ? successor() : claims::Holder{});
+  tell_process_of_claim(actions);
+  const cluster::ClaimObstacle& obstacle = claim_obstacle();
   if (obstacle.why() == noted_obstacle_) return due;
   noted_obstacle_ = obstacle.why();
   if (!obstacle.why().empty()) {
@@ -20,6 +26,24 @@ Time Custody::advance_claim(Time now, Actions& actions) {
   }
   // The attempt has yet to hear of it.
   return now;
+}
+
+const cluster::ClaimObstacle& Custody::claim_obstacle() const {
+  return eraser_ && !eraser_->obstacle().why().empty() ? eraser_->obstacle() : claim_.obstacle();
+}
+
+// Once the record has gone, nothing would say what is left to erase.
+Custody::Wish Custody::remove_once_erased() {
+  if (!eraser_) eraser_ = std::make_unique<storage::Eraser>(claim_.registry(), claim_.vm(), record().id());
+  return eraser_ && eraser_->finished() ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
+}
+
+void Custody::tell_process_of_claim(Actions& actions) {
+  const uint64_t number = claim_.own_number();
+  if (process_ != Process::kHeld || number == 0 || std::exchange(told_claim_, number) == number) return;
+  vm::Claimed& claimed = *actions.to_vm({}).mutable_claimed();
+  claimed.set_number(number);
+  claimed.set_holds_arrival(claim_.holds_arrival());
 }
 
 Need Custody::claim_needed() const {
@@ -84,6 +108,8 @@ Custody::Wish Custody::start_once_claimed(Actions& actions) {
   }
   process_ = Process::kSilent;
   newest_epoch_started_ = next_start_->epoch();
+  told_claim_ = claim_.own_number();
+  next_start_->set_claim(told_claim_);
   if (!next_start_->first_boot()) actions.note("recovering");
   actions.add(action::Launch{hypervisor::backend_of(record().spec())});
   *actions.to_vm({}).mutable_start() = *std::exchange(next_start_, std::nullopt);

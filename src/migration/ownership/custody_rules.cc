@@ -65,7 +65,7 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
     // Rules 3 and 6: the lost process may have given up, so this host may neither close the record nor trust it.
     if (record().has_attempt()) return change(Change::ASK, attempt.number());
     if (record().deleting() && !std::exchange(checkpoints_deleted_, true)) actions.add(action::Forget{});
-    if (record().deleting()) return may_remove(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
+    if (record().deleting()) return may_remove(record(), host_.name) ? remove_once_erased() : std::nullopt;
     if (is_powered_off(record())) return std::nullopt;
     if (record().power() != cluster::VmRecord::ON ||
         (powered_off_epoch_ != 0 && powered_off_epoch_ == record().epoch()))
@@ -129,11 +129,16 @@ Custody::Wish Custody::receive(Actions& actions) {
   return std::nullopt;
 }
 
-// Promise 7: a copy is ended only if the record of that very VM says that it has moved on, or is being deleted.
+// Promise 7: a copy is ended only if the record of that very VM says that it is being deleted; or that it has moved on,
+// and the claims agree.
 Custody::Wish Custody::with_process(Time now, Actions& actions) {
+  const bool is_passed = record_describes_process() && record().epoch() > standing_.epoch();
+  claim_.set_disputed(is_passed);
   if (!record_describes_process()) return leave_unrecorded(actions);
-  if (record().epoch() > standing_.epoch()) {
-    kill(given_up() ? "" : "another process has the right to run the VM", actions);
+  if (is_passed) {
+    const std::optional<bool> is_upheld = claim_.is_upheld();
+    if (is_upheld.value_or(unrecorded_)) return leave_unrecorded(actions);
+    if (is_upheld.has_value()) kill(given_up() ? "" : "another process has the right to run the VM", actions);
     return std::nullopt;
   }
   const uint64_t arrived_by = standing_.arrived_by();

@@ -22,6 +22,7 @@ void make_current(cluster::VmRecord& record, const cluster::StorePosition& prese
   record.set_timeline(present.timeline());
   record.set_lineage(lineage);
   record.clear_adopted();
+  record.clear_journal_chosen();
   record.clear_forebears();
   record.clear_newly_placed();
   record.clear_doubted_after();
@@ -88,6 +89,7 @@ void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, con
   record.set_first_epoch(std::min(record.first_epoch(), copy.epoch() - 1));
   record.set_last_attempt(std::max(record.last_attempt(), copy.newest_attempt()));
   record.clear_start_failures();
+  if (!copy.snapshot().compacts()) return;
   record.add_earlier_journals(record.journal());
   record.set_journal(std::ranges::max(record.earlier_journals()) + 1);
 }
@@ -105,7 +107,9 @@ void return_to_earlier_journal(cluster::VmRecord& record) {
   auto& earlier = *record.mutable_earlier_journals();
   std::rotate(earlier.begin(), earlier.end() - 1, earlier.end());
   record.set_journal(std::exchange(earlier[0], record.journal()));
-  record.set_epoch(record.epoch() + 1);
+  record.set_journal_chosen(true);
+  record.set_restart_epoch(record.epoch());
+  record.clear_restart_elsewhere();
   record.clear_forebears();
   record.clear_epoch_run();
   record.clear_running_run();

@@ -11,7 +11,7 @@ namespace baton::migration {
 
 // `present` is always the store's position, and `lineage` a random number.
 bool is_current(const cluster::VmRecord& record, const cluster::StorePosition& present);
-// For a new VM, or one that an operator says runs nowhere. Its owner then starts it from its journal.
+// For a new VM, or one that an operator says runs nowhere. Its owner then starts it.
 void make_current(cluster::VmRecord& record, const cluster::StorePosition& present, uint64_t lineage);
 // The record's attempt and leftovers mean nothing in a later generation, in which every host has ended its attempts.
 void discard_attempts(cluster::VmRecord& record);
@@ -26,13 +26,13 @@ bool descends_from(const cluster::Copy& copy, const cluster::Copy& other);
 // This is the only case in which a host is believed about a VM whose record does not name it.
 bool may_adopt(const cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host,
                const cluster::Copy& copy);
-// Makes a record that has just become current follow that copy. Its journal is set aside, and the caller begins the new
-// one in the same write.
+// Makes a record that has just become current follow that copy. If that keeps its journal in the store, the record's
+// is set aside, and the caller begins the new one in the same write.
 void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, const cluster::Copy& copy);
 // An operator's word that this host's copy is the VM, even if it was given up. Until that copy is adopted, the record
 // counts as one of an earlier generation.
 void choose_copy(cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host);
-// For a record that has one. Repeating this goes round them all. The epoch rises, which ends the running copy.
+// For a record that has one. Repeating this goes round them all. The owner ends the running copy.
 void return_to_earlier_journal(cluster::VmRecord& record);
 
 }  // namespace baton::migration

@@ -8,11 +8,12 @@ void JournalRelay::on_vm_event(const vm::Event& event) {
   if (!event.has_found() && !event.has_running()) return;
   const vm::Standing& standing = event.has_found() ? event.found() : event.running();
   epoch_ = standing.epoch();
-  if (standing.has_arrival()) arrival_ = standing.arrival();
+  if (standing.has_old_arrival()) arrival_ = standing.old_arrival();
 }
 
 void JournalRelay::on_recovery(const cluster::ChangeReply& reply, vm::Start& start) {
-  *start.mutable_journal() = reply.journal();
+  *start.mutable_old_journal() = reply.journal();
+  start.set_journal_chosen(reply.view().record().journal_chosen());
 }
 
 void JournalRelay::on_claim(cluster::Change& claim) const {

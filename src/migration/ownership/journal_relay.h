@@ -1,6 +1,6 @@
 // An agent's part in a VM's journal: it carries entries between the VM's process and the store.
 //
-// The process of a backend that has no journal gives it none, and it then adds nothing to any message.
+// Only a process of a version before 0.3 gives it any. For the others it adds nothing to any message.
 #pragma once
 
 #include <optional>

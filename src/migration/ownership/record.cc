@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "hypervisor/backends.h"
 #include "migration/ending.h"
 
 namespace baton::migration {
@@ -171,6 +172,8 @@ bool start_failed(VmRecord& record, const HostName& host, RunNumber run, const C
 
 // Its next process is a boot that an operator asked for, and no restart.
 bool powered_off(VmRecord& record, const HostName& host, const Change& change) {
+  // Nobody could start a simulated guest again.
+  if (!hypervisor::is_real_guest(record.spec())) return false;
   if (!host.is(record.owner()) || record.has_attempt() || record.epoch() != change.epoch()) return false;
   raise_epoch(record, host, RunNumber{});
   record.set_first_epoch(record.epoch());
@@ -281,8 +284,11 @@ bool apply_fence(VmRecord& record, const HostName& host) {
 // A host asks to recover only while it has no process, and this answer lets it start none.
 bool decline_restart(VmRecord& record, const HostName& host, RunNumber run, const Change& change,
                      const std::string& reason) {
-  if (change.kind() != Change::RECOVER || record.running_run() == 0 || !run.is(record.running_run())) return false;
-  if (!recover(record, host, RunNumber{}, change)) return false;
+  return record.running_run() != 0 && run.is(record.running_run()) && decline_start(record, host, change, reason);
+}
+
+bool decline_start(VmRecord& record, const HostName& host, const Change& change, const std::string& reason) {
+  if (change.kind() != Change::RECOVER || !recover(record, host, RunNumber{}, change)) return false;
   note_start_failure(record, reason);
   return true;
 }

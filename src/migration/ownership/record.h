@@ -55,6 +55,9 @@ bool apply_fence(cluster::VmRecord& record, const HostName& host);
 // that was running under this very run. If no other host gets it, the owner asks again, and is not declined twice.
 bool decline_restart(cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change,
                      const std::string& reason);
+// The same, whether or not the VM has run there.
+bool decline_start(cluster::VmRecord& record, const HostName& host, const cluster::Change& change,
+                   const std::string& reason);
 // Hands a VM with no open attempt to another host, which recovers it from the journal. The same transaction
 // must check that its owner is still fenced, unless is_down_after_failed_start().
 bool reassign(cluster::VmRecord& record, const HostName& host);

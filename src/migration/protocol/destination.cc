@@ -348,7 +348,7 @@ void Destination::answer(Actions& actions) {
 }
 
 void Destination::on_process_lost(const std::string& trouble, Actions& actions) {
-  // Whatever it did, it does no longer, and it never wrote to the journal.
+  // Whatever it did, it does no longer. If it confirmed a write, its claim shows that.
   if (stage_ == Stage::kStarting || stage_ == Stage::kRunning) stage_ = Stage::kPrepared;
   // One that cannot be started, or finds no room, says so. One that ends without a word was killed.
   const bool for_lack_of_room = stage_ < Stage::kReceiving && !trouble.empty();

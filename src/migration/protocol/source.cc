@@ -181,8 +181,9 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   const Duration met = std::max(flow_.round_trip, flow_.latest_trip - 2 * lateness());
   // What the destination's other sources may add comes on top of that.
   const Duration known = std::max(met + turn_.value().queue, flow_.own_queue);
-  // A queue that TCP flows keep grows by nearly half between one backing off and the next.
-  const Duration growth = (met - flow_.distance) / 2;
+  // A queue that TCP flows keep grows by nearly half between one backing off and the next. The grant does not meet one
+  // on the way back.
+  const Duration growth = (met - flow_.distance - flow_.return_queue) / 2;
   const Duration trip = known + growth + Situation::kWakeUps;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
   const Duration starved = std::min(3 * stall(), limits_.pause_budget / 2);
@@ -311,7 +312,7 @@ void Source::on_gave_up(Time now, Actions& actions) {
   actions.add(action::Entered{v1::PHASE_HANDOVER});
 }
 
-void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions& actions) {
+void Source::on_record(const cluster::Attempt& attempt, Actions& actions) {
   const Duration budget_in_hand = std::exchange(limits_, limits_of(attempt.settings())).pause_budget;
   operators_budget_ = limits_.pause_budget;
   shortest_deadline_ = std::min(shortest_deadline_, limits_.deadline);
@@ -324,9 +325,7 @@ void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions
     limits_.max_throttle_percent = 0;
     limits_.throttle_is_spent = true;
   }
-  // A later write to the record, such as of new settings, takes nothing back.
-  awaits_voters_ = attempt.state() == cluster::Attempt::ARMED && pause_held && !armed_;
-  armed_ = attempt.state() == cluster::Attempt::ARMED && !awaits_voters_;
+  armed_ = attempt.state() == cluster::Attempt::ARMED;
   wants_claim_ |= attempt.state() == cluster::Attempt::ARMED && stage_ == Stage::kPrecopy;
   if (attempt.cancel()) end(failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it"), actions);
   if (attempt.unwanted() && stage_ < Stage::kPausing) end(destination_cordoned(attempt.destination()), actions);
@@ -448,7 +447,6 @@ std::string Source::waiting_for(const Situation& situation) const {
   if (!claim_obstacle_.empty()) return claim_obstacle_;
   if (convergence_.awaits_arming()) return "waiting for the store to record the attempt before the guest is throttled";
   if (std::string obstacle = convergence_.obstacle(situation); !obstacle.empty()) return obstacle;
-  if (awaits_voters_) return "waiting for most of the store's voters to hear of the attempt; see `baton cluster show`";
   if (!armed_) return "waiting for the store to record the attempt before the first pause";
   if (!claimed_) return "waiting for the shared storage to record the claim before the first pause";
   if (!situation.has_time_to_stop()) return "too little of its deadline is left for its devices to stop";

@@ -31,7 +31,7 @@ class Source {
   void on_frame(Time now, const peer::Frame& frame, Actions& actions);
   void on_vm_event(Time now, const vm::Event& event, Actions& actions);
   // The record, while it holds this attempt; and once it no longer does.
-  void on_record(const cluster::Attempt& attempt, bool pause_held, Actions& actions);
+  void on_record(const cluster::Attempt& attempt, Actions& actions);
   void on_record_closed(Time now, Actions& actions);
   // Whether the VM's newest claim names both ends, without which it does not pause; and any obstacle to that.
   void on_claim(bool shared, const std::string& obstacle);
@@ -66,7 +66,8 @@ class Source {
 
   // What it has yet to send for the first time.
   Bytes unsent() const;
-  Duration longest_load(Time now) const { return devices_.longest_load(now); }
+  // Of initial state, or of the bulk state that is left.
+  Duration longest_load(Time now) const { return std::max(devices_.longest_load(now), devices_.time_to_load_dirty()); }
   v1::Progress report(Time now);
 
  private:
@@ -176,9 +177,7 @@ class Source {
   Flow flow_;
 
   bool wants_arm_ = false;
-  // The record is armed, and the store's voters have witnessed that; or they have yet to.
   bool armed_ = false;
-  bool awaits_voters_ = false;
   bool wants_claim_ = false;
   bool claimed_ = false;
   std::string claim_obstacle_;

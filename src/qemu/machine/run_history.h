@@ -1,4 +1,4 @@
-// What a real guest records in the history (docs/records.md), for checkers outside the service.
+// What a real guest records in the history (workloads/README.md), for checkers outside the service.
 #pragma once
 
 #include <optional>

@@ -28,6 +28,16 @@ class WithoutUmask {
   const mode_t before_ = ::umask(0);
 };
 
+bool write_at(const Descriptor& file, uint64_t offset, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (written < 0) return false;
+    bytes.remove_prefix(written);
+    offset += written;
+  }
+  return true;
+}
+
 // A new file with a temporary name.
 class Draft {
  public:
@@ -43,14 +53,7 @@ class Draft {
   const Descriptor& file() const { return file_; }
   const char* name() const { return name_.c_str(); }
 
-  bool write(std::string_view bytes) const {
-    while (!bytes.empty()) {
-      const ssize_t written = ::write(file_.get(), bytes.data(), bytes.size());
-      if (written < 0) return false;
-      bytes.remove_prefix(written);
-    }
-    return true;
-  }
+  bool write(std::string_view bytes) const { return write_at(file_, 0, bytes); }
 
  private:
   static std::string random_name() {
@@ -128,7 +131,7 @@ uint64_t Folder::newest(const fs::path& folder, uint64_t known) const {
 bool Folder::create(const fs::path& name, std::string_view bytes) const {
   const WithoutUmask without_umask;
   const Descriptor parent = open_parent(name, /*make=*/true);
-  const Draft draft(parent.get(), mode_ & 0644);
+  const Draft draft(parent.get(), mode_ & 0666);
   if (!draft.file() || !draft.write(bytes)) fail("write", name);
   sync(draft.file(), name);
 
@@ -146,6 +149,33 @@ bool Folder::create(const fs::path& name, std::string_view bytes) const {
   sync(winner, name);
   sync(parent, name);
   return false;
+}
+
+void Folder::write(const fs::path& name, uint64_t offset, std::string_view bytes) const {
+  const Descriptor file = open_to_write(name);
+  if (!write_at(file, offset, bytes)) fail("write", name);
+  sync(file, name);
+}
+
+void Folder::truncate(const fs::path& name, uint64_t size) const {
+  if (::ftruncate(open_to_write(name).get(), static_cast<off_t>(size)) != 0) fail("truncate", name);
+}
+
+// By way of the parent's descriptor, so that no symbolic link is followed.
+void Folder::remove_folder(const fs::path& name) const {
+  const Descriptor parent = open_parent(name, /*make=*/false);
+  std::error_code error;
+  if (parent) fs::remove_all(fs::path("/proc/self/fd") / std::to_string(parent.get()) / name.filename(), error);
+  if (error) fail("remove", name, error.value());
+}
+
+Descriptor Folder::open_to_write(const fs::path& name) const {
+  const Descriptor parent = open_parent(name, /*make=*/false);
+  if (!parent) fail("open the folder of", name, ENOENT);
+  const int flags = O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+  Descriptor file{::openat(parent.get(), name.filename().c_str(), flags)};
+  if (!file) fail("open", name);
+  return file;
 }
 
 // In place, since a network filesystem checks a file afresh when it is opened, but may cache a name that was replaced.

@@ -1,4 +1,4 @@
-// The guests' storage as a folder that every host has mounted. Its files are created whole, once, and never change.
+// The guests' storage as a folder that every host has mounted. Its files are created whole, and once.
 //
 // Every call blocks, and on a hung mount no signal ends it. So an agent has baton-disk make them (folder_storage.h).
 #pragma once
@@ -34,12 +34,17 @@ class Folder {
   // Returns false if the name is taken, perhaps by an earlier try. Either way the file is synced. After a failure the
   // outcome is unknown. It changes the umask for a moment, so no other thread may be creating files.
   bool create(const std::filesystem::path& name, std::string_view bytes) const;
-  // For a host's beat, the one kind of file that changes. It must always have the same size.
+  // For a guest's own data. The file must exist; the folder need not. Only a write is synced.
+  void write(const std::filesystem::path& name, uint64_t offset, std::string_view bytes) const;
+  void truncate(const std::filesystem::path& name, uint64_t size) const;
+  void remove_folder(const std::filesystem::path& name) const;
+  // For a host's beat. It must always have the same size.
   void overwrite(const std::filesystem::path& name, std::string_view bytes) const;
 
  private:
   // The folder that holds `name`. Without `make`, it is empty if there is none.
   Descriptor open_parent(const std::filesystem::path& name, bool make) const;
+  Descriptor open_to_write(const std::filesystem::path& name) const;
   std::string contents(const Descriptor& file, const std::filesystem::path& name) const;
   void sync(const Descriptor& file, const std::filesystem::path& name) const;
   [[noreturn]] void fail(std::string_view verb, const std::filesystem::path& name, int error = errno) const;

@@ -121,6 +121,18 @@ void FolderStorage::read_newest(std::string folder, uint64_t known, Done done) {
   call({.kind = DiskCall::kStorageReadNewest, .number = known}, folder, "", std::move(done));
 }
 
+void FolderStorage::write(const std::string& path, uint64_t offset, const std::string& bytes, Done done) {
+  call({DiskCall::kStorageWrite, offset}, path, bytes, std::move(done));
+}
+
+void FolderStorage::truncate(std::string path, uint64_t size, Done done) {
+  call({DiskCall::kStorageTruncate, size}, path, "", std::move(done));
+}
+
+void FolderStorage::remove_folder(std::string folder, Done done) {
+  call({DiskCall::kStorageRemoveFolder}, folder, "", std::move(done));
+}
+
 void FolderStorage::call(DiskCall call, const std::string& path, const std::string& content, Done done) {
   waiting_[++calls_] = std::move(done);
   workers_->add({calls_, call, folder_.native() + '\0' + cluster_.value + '\0' + path + '\0' + content});

@@ -31,6 +31,10 @@ class FolderStorage final : public Storage {
   void create(std::string path, std::string content, Done done) override;
   void read(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
+  void truncate(std::string path, uint64_t size, Done done) override;
+  void remove_folder(std::string folder, Done done) override;
+  // For a VM's process, which keeps its guest's own files here. See Folder.
+  void write(const std::string& path, uint64_t offset, const std::string& bytes, Done done);
 
  private:
   class Workers;

@@ -64,6 +64,8 @@ class Path {
     bool only_workers = false;
     // What a VM that is paused has to send.
     Bytes pause_size;
+    // Packets are being lost, and each takes a long round trip to repair.
+    bool awaits_repairs = false;
   };
 
   // Where the next chunk should go, and how large it may be.
@@ -79,6 +81,7 @@ class Path {
   explicit Path(const Tuning& tuning) : tuning_(tuning), channels_(1), meter_(100 * tuning.slack) {}
 
   void serve(const Service& service) { service_ = service; }
+  bool uses_only_workers() const { return service_.only_workers; }
   Duration planned_trip() const;
   Bytes window() const;
   // A paused VM does not wait for the window.
@@ -112,6 +115,7 @@ class Path {
   Duration latest_trip() const { return pongs_.empty() ? Duration{} : pongs_.front(); }
   Duration least_trip() const { return std::min(least_trip_, idle_trip_); }
   Duration idle_trip() const { return idle_trip_; }
+  Duration return_queue() const { return on_return_; }
   // What migrations add to it.
   Duration short_queue() const;
 

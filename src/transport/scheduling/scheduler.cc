@@ -28,9 +28,6 @@ constexpr size_t kUsualChannels = 8;
 constexpr Rate kBusyChannel = Rate::of(400_MiB, 1s);
 // From this many threads' worth of state on a path, the agent's own thread has enough to do in keeping them busy.
 constexpr size_t kManyThreads = 4;
-// Pacing costs processor time. So until packets are lost, only a larger window than this is paced, and not on a host
-// that needs many threads.
-constexpr Bytes kLargestBurst = 384_KiB;
 // In slacks: an idle round trip on which Cubic is too slow to recover from a loss; and the time between a pause's
 // pings.
 constexpr int kLongTrip = 8;
@@ -242,7 +239,18 @@ Rate Scheduler::ordinary_rate(const Route& route) const {
   return route.reserved_rate.known() ? std::min(hoped, std::max(route.reserved_rate, path.rate())) : hoped;
 }
 
+// Attempts that go last on their host go last under a cap that hosts share, too. A host with no others asks for
+// nothing, and so gets what an idle host keeps, and what the others leave.
 cluster::Traffic Scheduler::traffic() const {
+  cluster::Traffic traffic = measured_traffic();
+  if (cap_.rate().known() && !entries_.empty() && std::ranges::all_of(entries_, &Entry::yields_a_cap)) {
+    traffic.clear_bytes_per_s();
+    traffic.set_limit(cluster::Traffic::IDLE);
+  }
+  return traffic;
+}
+
+cluster::Traffic Scheduler::measured_traffic() const {
   cluster::Traffic traffic = traffic_.report();
   if (traffic.limit() == cluster::Traffic::NETWORK && has_room_) traffic.set_limit(cluster::Traffic::DESTINATIONS);
   traffic.set_competing(contention_.shares_its_link());
@@ -274,12 +282,13 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.path_rate = path.rate();
   flow.round_trip = path.round_trip();
   flow.distance = std::min(entry->route->distance, flow.round_trip);
+  flow.return_queue = std::clamp(path.return_queue(), Duration::zero(), entry->route->queue());
   flow.latest_trip = path.latest_trip();
   flow.held_back = entry->held_back;
   flow.kept_quiet = entry->held_back && entry->kept_quiet;
   flow.path_failed_a_pause = entry->route->failed_a_pause;
   flow.host_rate = rate();
-  flow.constraint = constraint_of(traffic());
+  flow.constraint = constraint_of(measured_traffic());
   flow.lossy = contention_.lossy();
   for (const auto& [id, route] : routes_) {
     if (!route.path.lagging(now)) flow.own_queue += std::max(link, flow.pause_rate).time_for(route.path.in_flight());
@@ -354,12 +363,15 @@ void Scheduler::warm_up(Time now, Entry& entry) {
 
 void Scheduler::review_contention(Time now) {
   Bytes in_flight;
+  Duration queue{};
   for (auto& [link, route] : routes_) {
     in_flight += route.path.in_flight();
+    queue = std::max(queue, route.queue());
     if (route.serving == 0) continue;
     const Bytes before = std::exchange(route.retransmitted, peers_.retransmitted(link));
     contention_.on_retransmitted(route.retransmitted - before);
   }
+  contention_.on_queue(queue);
   const bool wanted_more = traffic_.report().limit() != cluster::Traffic::IDLE &&
                            traffic_.report().limit() != cluster::Traffic::CAP && !pace().known();
   contention_.review(now, peers_.sent_by_interface(), in_flight, wanted_more, weight());
@@ -457,6 +469,23 @@ Time Scheduler::ping_every(Time now, const Entry& entry, Duration period) {
   return entry.route->pinged_at + period;
 }
 
+Rate Scheduler::slowest_load_rate() const {
+  Rate slowest;
+  for (const auto& entry : entries_) slowest = lower(slowest, entry->outflow.demand().load_rate);
+  return slowest;
+}
+
+// How long the destination's devices need for the rest of its first round; but 0 if the link needs longer for that
+// round and those `ahead` of it. Devices load in parallel, so the link can feed several VMs' at once.
+Duration Scheduler::load_that_outlasts_link(const Entry& entry, Bytes ahead, Rate if_unmeasured) const {
+  // A device also loads later rounds, and its measured rate is its best.
+  constexpr double kMargin = 1.5;
+  const Outflow& outflow = entry.outflow;
+  const Rate rate = outflow.demand().load_rate.known() ? outflow.demand().load_rate : if_unmeasured;
+  const Duration load = rate.known() ? rate.time_for(outflow.longest_stream_left()) : Duration{};
+  return scaled(load, kMargin) > link_rate().time_for(ahead + outflow.round_left()) ? load : Duration{};
+}
+
 std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
   for (auto& [link, route] : routes_) {
     route.kept_clear = false;
@@ -464,6 +493,7 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
   }
   std::vector<Claim> claims;
   Bytes ahead;
+  const Rate slowest_load = slowest_load_rate();
   for (const auto& entry : entries_) {
     Outflow& outflow = entry->outflow;
     const migration::Demand& demand = outflow.demand();
@@ -475,8 +505,11 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
     const bool brief = outflow.round_left() <= tuning_.worthwhile_chunk * 2;
     const Urgency urgency = brief ? std::min(demand.urgency, Urgency::kLaterRound) : demand.urgency;
     const bool first_round = urgency == Urgency::kFirstRound;
-    const bool near = brief || outflow.begun() || ahead <= soon;
-    if (!first_round || outflow.memory_left() <= (near ? soon : Bytes{})) outflow.release_devices();
+    const Duration load = first_round ? load_that_outlasts_link(*entry, ahead, slowest_load) : Duration{};
+    const bool devices_first = load > tuning_.tick;
+    // One that was served only while another's path lagged goes back to waiting.
+    const bool near = brief || devices_first || (outflow.begun() && !entry->held_back) || ahead <= soon;
+    if (!first_round || devices_first || outflow.memory_left() <= (near ? soon : Bytes{})) outflow.release_devices();
     if (first_round) ahead += outflow.round_left();
     const Scope initial = near ? Scope::kInitial : Scope::kScouts;
     const bool paused = demand.urgency == Urgency::kPaused;
@@ -486,8 +519,11 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
     if (uses_reservation(*entry)) {
       claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kReserved, Scope::kEverything});
     } else if (!paused && outflow.has_work(initial)) {
-      const bool goes_last = outflow.flooding() || demand.urgency == Urgency::kFlooding;
-      claims.push_back({entry.get(), goes_last ? Urgency::kFlooding : Urgency::kInitial, initial});
+      claims.push_back({entry.get(), entry->goes_last() ? Urgency::kFlooding : Urgency::kInitial, initial});
+    } else if (!entry->held_back && devices_first && outflow.has_device_work()) {
+      // It is rounded, or attempts that are about level would change places at every chunk.
+      const Duration load_left = load - load % (5 * tuning_.tick);
+      claims.push_back({entry.get(), Urgency::kSlowDevices, Scope::kEverything, /*early=*/false, load_left});
     } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
       claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
     }
@@ -496,7 +532,7 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
   std::ranges::stable_sort(claims, {}, [](const Claim& claim) {
     const Entry& entry = *claim.entry;
     const Bytes cost = entry.overdue ? entry.cost() : Bytes{};
-    return std::tuple{claim.urgency != Urgency::kPaused, !entry.overdue, cost, claim.urgency};
+    return std::tuple{claim.urgency != Urgency::kPaused, !entry.overdue, cost, claim.urgency, -claim.load_left};
   });
   return claims;
 }
@@ -514,6 +550,21 @@ size_t Scheduler::usual_routes() const {
   return std::max(static_cast<size_t>(std::lround(1.5 * filled)), kUsualRoutes);
 }
 
+// On a fast path, a pause's bytes would wait for the threads that carry other VMs', whatever their destination. So
+// those are held until the bytes have landed. That idles the link, so it lasts only a small part of the VM's own
+// transfer.
+bool Scheduler::pause_needs_workers(Time now, const Entry& entry) const {
+  constexpr int kMostSlacks = 20;
+  constexpr int kPartsOfTransfer = 20;
+  const Outflow& outflow = entry.outflow;
+  if (entry.paused_at == kNever || !entry.route->path.uses_only_workers()) return false;
+  const bool landed =
+      outflow.demand().to_the_end && !outflow.has_work(Scope::kEverything) && !outflow.has_bytes_in_flight();
+  const Duration longest =
+      std::min(kMostSlacks * tuning_.slack, link_rate().time_for(outflow.sent()) / kPartsOfTransfer);
+  return !landed && now - entry.paused_at < longest;
+}
+
 // Keeps the claims that are to be served, and returns how many paths they use that are not slow.
 size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
   const size_t most_usual = usual_routes();
@@ -521,7 +572,8 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
   size_t usual = 0;
   size_t slow_routes = 0;
   size_t lagging_routes = 0;
-  bool link_is_taken = false;
+  bool link_is_taken =
+      std::ranges::any_of(entries_, [&](const auto& entry) { return pause_needs_workers(now, *entry); });
   const bool link_is_kept = std::ranges::any_of(entries_, [&](const auto& entry) {
     return entry->outflow.demand().keeps_link && !entry->route->path.lagging(now);
   });
@@ -537,6 +589,7 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
     const bool lagging = route.path.lagging(now);
     if (route.serving++ == 0) {
       route.urgency = claim.urgency;
+      route.slow = is_slow;
       ++(lagging ? lagging_routes : is_slow ? slow_routes : usual);
     }
     link_is_taken |= !lagging && claim.urgency <= Urgency::kReserved;
@@ -544,6 +597,20 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
   });
   has_room_ = slow_routes > 0 && usual < most_usual;
   return usual + lagging_routes;
+}
+
+// A destination knows only the most that has arrived in an interval, idle time included, so the path's own rate counts
+// too. If both are low, the queue that the host's other paths keep uses up the usual room to grow, and the path would
+// stay slow for good. So a slow path gets more room for as long as it meets no longer a queue than they do.
+Rate Scheduler::part_of_destination(const Route& route) const {
+  const Rate usual = with_room_to_grow(route.share.known() ? std::max(route.share, route.path.rate()) : route.share);
+  if (!route.slow) return usual;
+  Duration common_trip = route.path.planned_trip();
+  for (const auto& [link, other] : routes_) {
+    if (other.serving == 0 || other.slow || route.queue() > other.queue() + kNoQueue * tuning_.slack) continue;
+    common_trip = std::max(common_trip, route.path.round_trip() + kNoQueue * tuning_.slack);
+  }
+  return Rate::of(usual.in(common_trip), route.path.planned_trip());
 }
 
 // The least of its shares of the host's link, of the rack's uplink and of the destination's link. The rack's is a part
@@ -557,7 +624,7 @@ Rate Scheduler::due(Time now, const Claim& claim, size_t routes) const {
   if (now < growing_until_) return {};
   const bool by_share = controller_listens_ && !contention_.behind();
   const Rate of_host = lower(with_room_to_grow(meter_.best()), by_share ? share() : Rate{});
-  return lower({of_host.bytes_per_s / static_cast<double>(routes)}, with_room_to_grow(claim.entry->route->share));
+  return lower({of_host.bytes_per_s / static_cast<double>(routes)}, part_of_destination(*claim.entry->route));
 }
 
 // Sets the path's window and congestion control, and opens the channels that it needs.
@@ -576,18 +643,19 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
   // A connection that is to win a share from tenants must always have chunks waiting.
   const Bytes extra = tuning_.worthwhile_chunk * 4 * ((contention_.connections() - 1) / routes);
   const bool fast = std::min<size_t>(for_threads / routes, channels) >= kManyThreads;
+  const bool is_long = path.idle_trip() > kLongTrip * tuning_.slack;
   path.serve({.due = due(now, claim, routes),
               .cap = paused ? Rate{} : cap_.rate(),
               .channels = channels,
               .extra = extra,
               .whole_packets = !contention_.shares_its_link(),
               .only_workers = fast,
-              .pause_size = entry.outflow.demand().pause_size});
+              .pause_size = entry.outflow.demand().pause_size,
+              .awaits_repairs = is_long && contention_.lossy()});
   const Duration met = std::chrono::floor<std::chrono::milliseconds>(path.round_trip());
   peers_.set_options(entry.link, {.paused = paused,
                                   .paced = contention_.lossy() || for_threads < kManyThreads,
-                                  .bold = uses_reservation(entry) || contention_.bold() ||
-                                          path.idle_trip() > kLongTrip * tuning_.slack,
+                                  .bold = uses_reservation(entry) || contention_.bold() || is_long,
                                   .local_queue = contention_.shares_its_link() ? met : Duration{}});
 
   const bool spares = contention_.lossy() && entry.route->takes_repeats;

@@ -82,10 +82,14 @@ class Scheduler {
     // What it last carried with the whole bottleneck to itself.
     Rate reserved_rate;
     Time quiet_until{};
-    // In the present pump: it is kept clear for a pause; how many attempts it serves; and the most urgent of them.
+    // In the present pump: it is kept clear for a pause; how many attempts it serves; the most urgent of them; and
+    // whether it is served as a slow route.
     bool kept_clear = false;
     uint32_t serving = 0;
     migration::Urgency urgency{};
+    bool slow = false;
+
+    Duration queue() const { return path.round_trip() - std::min(distance, path.round_trip()); }
   };
 
   struct Entry {
@@ -114,6 +118,9 @@ class Scheduler {
     // What it will have sent by the end of its round.
     Bytes cost() const { return outflow.sent() + outflow.round_left(); }
     bool wants_clear_path(Time now) const { return now < outflow.demand().clear_path_until; }
+    bool goes_last() const { return outflow.flooding() || outflow.demand().urgency == migration::Urgency::kFlooding; }
+    // A cap would make it take many seconds to show that it floods.
+    bool yields_a_cap() const { return goes_last() || outflow.falling_behind(); }
     bool has_ordinary_work() const {
       return outflow.demand().reservation_ticket == 0 && outflow.has_work(Outflow::Scope::kEverything);
     }
@@ -126,11 +133,14 @@ class Scheduler {
     Outflow::Scope scope{};
     // Its turn is a long way off.
     bool early = false;
+    // If it is to feed slow devices: about how long they have yet to load.
+    Duration load_left{};
   };
 
   void insert(std::unique_ptr<Entry> entry);
   Entry* find(const VmName& vm) const;
   Entry* find(uint64_t serial) const;
+  cluster::Traffic measured_traffic() const;
   bool uses_reservation(const Entry& entry) const;
   void tend_reservation(Time now);
   void review_contention(Time now);
@@ -141,9 +151,13 @@ class Scheduler {
   void watch_pause(Time now, Entry& entry) const;
   void count_waits(Time now);
   void note_who_is_overtaken(const std::vector<Claim>& chosen);
+  Rate slowest_load_rate() const;
+  Duration load_that_outlasts_link(const Entry& entry, Bytes ahead, Rate if_unmeasured) const;
   std::vector<Claim> claims(Time now);
   size_t usual_routes() const;
+  bool pause_needs_workers(Time now, const Entry& entry) const;
   size_t choose(Time now, std::vector<Claim>& claims);
+  Rate part_of_destination(const Route& route) const;
   Rate due(Time now, const Claim& claim, size_t routes) const;
   void prepare(Time now, const Claim& claim, size_t routes);
   void serve(Time now, const Claim& claim);

@@ -17,6 +17,11 @@ void World::run_for(Duration duration) {
   run_until([&] { return now() >= end; });
 }
 
+uint64_t World::claim(const std::string& arrival) {
+  keep_claim(++claims_, arrival);
+  return claims_;
+}
+
 vm::Command command(uint64_t attempt, const std::string& text) {
   auto command = parse<vm::Command>(text);
   command.set_attempt(attempt);
@@ -47,7 +52,8 @@ vm::Standing DrivenHost::start(const v1::VmSpec& spec, bool first_boot) {
   *command.mutable_start()->mutable_spec() = spec;
   command.mutable_start()->set_epoch(first_boot ? world_.epoch : ++world_.epoch);
   command.mutable_start()->set_first_boot(first_boot);
-  command.mutable_start()->mutable_journal()->Add(world_.journal.begin(), world_.journal.end());
+  command.mutable_start()->set_claim(world_.claim());
+  command.mutable_start()->mutable_identity()->set_cluster_id(kCluster.value);
   send(command);
   return await(vm::Event::kRunning).running();
 }
@@ -78,27 +84,17 @@ vm::Event DrivenHost::await(vm::Event::KindCase kind) {
 }
 
 void DrivenHost::on_vm_event(const VmName&, const vm::Event& event) {
-  if (event.has_append()) return on_append(event.append());
+  if (!event.running().arrival().empty()) {
+    vm::Command command;
+    command.mutable_claimed()->set_number(world_.claim(event.running().arrival()));
+    command.mutable_claimed()->set_holds_arrival(true);
+    send(command);
+  }
   events_.push_back(event);
 }
 
 void DrivenHost::on_vm_exit(const VmName&) {
   has_vm_ = false;
-}
-
-void DrivenHost::on_append(const journal::Append& append) {
-  if (!world_.store_is_up) return;
-  const auto length = [this] { return world_.journal.empty() ? 0 : world_.journal.back().to(); };
-  const bool owner = append.epoch() == world_.epoch;
-  if (owner && append.entry().from() == length()) {
-    if (append.entry().compacts()) world_.journal.clear();
-    world_.journal.push_back(append.entry());
-  }
-  vm::Command answer;
-  answer.mutable_appended()->set_epoch(append.epoch());
-  answer.mutable_appended()->set_owner(owner);
-  answer.mutable_appended()->set_length(length());
-  send(answer);
 }
 
 }  // namespace baton::contract

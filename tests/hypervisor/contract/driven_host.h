@@ -12,6 +12,7 @@
 namespace baton::contract {
 
 inline const VmName kVm{"accel-0"};
+inline const ClusterId kCluster{"test"};
 // Long enough that a loaded machine never sets off the watchdog.
 inline constexpr Duration kAmpleBudget = 120s;
 
@@ -25,19 +26,23 @@ class World {
   void run_until(const std::function<bool()>& done);
   void run_for(Duration duration);
 
-  // The VM's record and journal, as the store would keep them.
+  // Writes the VM's next claim, and returns its number.
+  uint64_t claim(const std::string& arrival = "");
+
+  // As the store would keep it.
   uint64_t epoch = 1;
-  std::vector<journal::Entry> journal;
-  bool store_is_up = true;
 
  private:
+  virtual void keep_claim(uint64_t /*number*/, const std::string& /*arrival*/) {}
   // Lets one thing happen, or a millisecond pass.
   virtual void run_one() = 0;
+
+  uint64_t claims_ = 0;
 };
 
 vm::Command command(uint64_t attempt, const std::string& text);
 
-// It has at most the one VM, kVm. It answers appends by itself, and keeps other events for the test.
+// It has at most the one VM, kVm. It claims a VM that starts or arrives, and keeps its events for the test.
 class DrivenHost : hypervisor::Hypervisor::Listener {
  public:
   // What the VM is doing, as seen by some other way than its events.
@@ -81,7 +86,6 @@ class DrivenHost : hypervisor::Hypervisor::Listener {
 
   void on_vm_event(const VmName& vm, const vm::Event& event) override;
   void on_vm_exit(const VmName& vm) override;
-  void on_append(const journal::Append& append);
 
   World& world_;
   std::deque<vm::Event> events_;

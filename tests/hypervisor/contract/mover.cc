@@ -13,6 +13,7 @@ Mover::Mover(World& world, DrivenHost& from, DrivenHost& to, const v1::VmSpec& s
     : world_(world), from_(from), to_(to), attempt_(attempt) {
   vm::Command receive = command(attempt, "receive { epoch: " + std::to_string(world.epoch + 1) + " }");
   *receive.mutable_receive()->mutable_spec() = spec;
+  receive.mutable_receive()->mutable_identity()->set_cluster_id(kCluster.value);
   to_.launch(hypervisor::backend_of(spec));
   to_.send(receive);
   to_.await(Event::kReceiving);

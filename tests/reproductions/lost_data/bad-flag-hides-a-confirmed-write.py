@@ -1,14 +1,14 @@
 """One bit goes bad in the database of the store's leader. It is the flag that says that a record is a nested bucket, on
-the last entry of a VM's journal. etcd then reads that record as empty. Baton's own check of the file ignores the flag,
-and its client takes the empty pair for a key that is not there. When the VM's host reboots, the VM starts without its
-last confirmed write, and answers a read with the value before it. With --control no bit goes bad."""
+a record that the API has confirmed. etcd then reads that record as empty. Baton's own check of the file ignores the flag,
+and its client takes the empty pair for a key that is not there. A controller that starts then lacks the
+record. With --control no bit goes bad."""
 
 import struct
 import sys
 import time
 
 from rig.cluster import finish, unpb, wait
-from rig.site_events import SMALL
+from rig.site_events import NOTE, SMALL
 from rig.store_members import MEMBERS, Stores
 
 PAGE = 4096
@@ -34,7 +34,7 @@ def spoil_the_last_entry(database):
         header = max((0, PAGE), key=lambda at: struct.unpack_from("<Q", file, at + 64))
         buckets = {key: value for key, value, _ in records(file, struct.unpack_from("<Q", file, header + 32)[0])}
         writes = records(file, struct.unpack_from("<Q", buckets[b"key"])[0])
-        flags = [at for _, pair, at in writes if unpb(pair)[1].startswith(b"journal/db/")][-1]
+        flags = [at for _, pair, at in writes if unpb(pair)[1].startswith(NOTE)][-1]
         opened.seek(flags)
         opened.write(b"\1")
         return file[flags] == 1
@@ -43,11 +43,8 @@ def spoil_the_last_entry(database):
 def main():
     with Stores("--hosts", 1, "--store-members", 3) as c:
         c.await_members()
-        c.set_flag("host-0", "--checkpoint-rate", "0")  # Its name would be the journal's last entry.
-        c.restart_agent("host-0")
         c.run("vm", "create", "db", *SMALL)
-        for value in (111, 222):
-            c.confirmed_write("host-0", "db", 1, value)
+        c.keep_notes(111, 222)
         c.power_off("host-0")
         time.sleep(3)
         leader = next(each for each in MEMBERS if c.status(each)["leads"])
@@ -55,12 +52,9 @@ def main():
             assert wait(lambda: spoil_the_last_entry(c.data(leader) + "/live/member/snap/db"), 10)
         wait(lambda: c.log(leader, "damaged"), 15)  # A member checks its database every 10 s.
         print(f"{leader} says of its database:", c.log(leader, "damaged"))
+        c.restart("controller-0")
         c.start("host-0")
-        wait(lambda: c.guest("host-0/run", "db", "read 1").startswith("ok"), 30)
-        answer = c.guest("host-0/run", "db", "read 1")
-        print("slot 1, confirmed as 222, reads", answer)
-        print("a new write is answered with", c.guest("host-0/run", "db", "write 2 333"))
-        return answer != "ok 222"
+        return not (c.has_note(222) and wait(lambda: c.serves("db", 1, 0), 30))
 
 
 finish(main)

@@ -1,6 +1,6 @@
-"""A guest's write is confirmed, and is on all three logs when the power fails. One bit goes bad in store-0's log: in the byte of a frame's header
+"""A write is confirmed, and is on all three logs when the power fails. One bit goes bad in store-0's log: in the byte of a frame's header
 that gives its padding. baton-store ignores that byte, so the disk passes for sound and founds the store. etcd goes by it, loses its place, and cuts the
-log there. The others join, and delete their sound copies. The VM is missing, and once it is recovered it lacks the write. With --idle the store is idle
+log there. The others join, and delete their sound copies. The VM is missing, and the write is lost. With --idle the store is idle
 before the power fails, so its database is ahead of the cut log, and two sound disks cannot start the store. With --control no bit goes bad."""
 
 import glob
@@ -11,7 +11,7 @@ import time
 
 from rig.cluster import finish, unpb, wait
 from rig.lost_records import CONTROL
-from rig.site_events import SMALL
+from rig.site_events import NOTE, SMALL
 from rig.store_members import MEMBERS, Stores
 
 ENTRY = 2
@@ -36,7 +36,7 @@ def last_index(path):
 
 def frame_before_the_last_write(path):
     found = frames(path)
-    return found[max(i for i, (_, _, record) in enumerate(found) if b"journal/db/" in record.get(3, b"")) - 1]
+    return found[max(i for i, (_, _, record) in enumerate(found) if NOTE in record.get(3, b"")) - 1]
 
 
 def write_and_freeze(c):
@@ -46,7 +46,7 @@ def write_and_freeze(c):
     for value in range(100, 400):
         time.sleep(0.15)
         before = open(database, "rb").read()
-        c.confirmed_write("host-0", "db", 1, value)
+        c.keep_notes(value)
         for pid in etcds:
             os.kill(pid, signal.SIGSTOP)
         time.sleep(0.05)
@@ -62,8 +62,6 @@ def write_and_freeze(c):
 def main():
     with Stores("--hosts", 1, "--store-members", 3) as c:
         assert wait(lambda: all(c.log(member, '"message":"serving"') for member in MEMBERS), 60)
-        c.set_flag("host-0", "--checkpoint-rate", "0")
-        c.restart("host-0")
         c.run("vm", "create", "db", *SMALL)
         value = write_and_freeze(c)
         if "--idle" in sys.argv:
@@ -79,17 +77,10 @@ def main():
                 log.seek(at)
                 log.write(bytes([padding ^ 1]))
         c.start(*MEMBERS, "controller-0", "host-0")
-        read = lambda: c.guest("host-0/run", "db", "read 1")
-        is_missing = lambda: c.ask("vm", "show", "db").get("state") == "MISSING"
-        wait(lambda: read().startswith("ok") or is_missing(), 45)
+        kept = c.has_note(value, 45) and wait(lambda: c.serves("db", 1, 0), 30)
         for member in MEMBERS:
             print(member, sorted(os.listdir(c.data(member))), *c.log(member, '"message"')[-4:], sep="\n  ")
-        if is_missing():
-            c.say("vm", "recover", "db")
-            wait(lambda: read().startswith("ok"), 30)
-        answer = read()
-        print(f"slot 1, confirmed as {value}, reads", answer)
-        return answer != f"ok {value}"
+        return not kept
 
 
 finish(main)

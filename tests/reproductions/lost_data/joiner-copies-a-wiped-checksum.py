@@ -1,4 +1,4 @@
-"""Zeros take the place of the end of a journal's entry in the leader's database, with the whole of its checksum. Before the leader's next check
+"""Zeros take the place of the end of a record in the leader's database, with the whole of its checksum. Before the leader's next check
 another member restarts, and is sent that database. The third member's supervisor is paused, so nobody tells the joiner that the value had a
 checksum, and it serves the damage. With --control nothing is wiped. Needs python3-grpcio."""
 

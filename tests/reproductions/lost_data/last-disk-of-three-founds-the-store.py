@@ -10,11 +10,9 @@ import shutil
 import sys
 import time
 
-from rig.cluster import finish, varint, wait
-from rig.site_events import SMALL
+from rig.cluster import finish, wait
+from rig.site_events import SMALL, key_of_note
 from rig.store_members import MEMBERS, Stores
-
-VALUE = 0x5A17C0DE5A17C0DE
 
 
 def main():
@@ -23,7 +21,7 @@ def main():
         c.run("vm", "create", "db", *SMALL)
         c.confirmed_write("host-0", "db", 1, 111)
         c.cut_power("store-2")
-        c.confirmed_write("host-0", "db", 1, VALUE)
+        c.keep_notes(222)
         c.power_off("host-0")
         c.cut_power("controller-0", "store-0", "store-1")
 
@@ -51,14 +49,12 @@ def main():
         if not wait(lambda: c.runners("db"), 8):
             c.say("vm", "recover", "db")  # It runs nowhere.
         assert wait(lambda: c.runners("db"), 20), "the VM does not start"
-        value = c.guest("host-0/run", "db", "read 1", 10)
-        print(f"with it mounted again, read 1: {value}; confirmed was {VALUE}")
         files = [f"{folder}/{name}" for m in MEMBERS for folder, _, names in os.walk(c.data(m)) for name in names]
         print(
-            "files of the store that still hold the write:", sum(varint(VALUE) in open(f, "rb").read() for f in files)
+            "files of the store that still hold the write:",
+            sum(key_of_note(222) in open(f, "rb").read() for f in files),
         )
-        assert value.startswith("ok")
-        return value != f"ok {VALUE}"
+        return not c.has_note(222)
 
 
 finish(main)

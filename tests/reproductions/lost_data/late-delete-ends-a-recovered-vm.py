@@ -13,8 +13,9 @@ def main():
     with Fleet("--hosts", 3) as c:
         c.run("vm", "create", "db", "--on", "host-0", *SMALL)
         c.backup("backup")
-        c.run("vm", "delete", "db")
+        c.power_off("host-0")
         c.restore("backup")
+        c.start("host-0")
         c.await_vm("db", "MISSING")
         wire = Wire(c.state()["controllers"][0])
         wire.cut()

@@ -1,6 +1,6 @@
 """The connection of `baton cluster restore` stalls, so that its second request is held up in the network. The command sends that
 again on a new connection, and reports success. The cluster goes on, and confirms a new VM and its write. Then the stalled request
-arrives. It is the one that clears the store, and it has no condition: every record and every journal is erased. With --control the
+arrives. It is the one that clears the store, and it has no condition: every record is erased. With --control the
 stalled request never arrives."""
 
 import contextlib
@@ -69,7 +69,7 @@ def main():
         c.await_host("host-1", "UP")
         c.run("vm", "create", "web", "--on", "host-1", *SMALL)
         c.run("vm", "write", "web", 1, 111)
-        c.power_off("host-1")  # So that only the store has that write.
+        c.power_off("host-1")  # So that only the store knows of the VM.
         c.say("vm", "list")
 
         if not CONTROL:

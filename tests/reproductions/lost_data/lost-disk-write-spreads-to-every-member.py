@@ -1,7 +1,7 @@
-"""The leader's disk loses one write of one page: its last, so it keeps an older version of itself, without a guest's confirmed write.
+"""The leader's disk loses one write of one page: its last, so it keeps an older version of itself, without a confirmed write.
 No check notices. A minute later another member restarts, and is sent that database. As it compares keys, the leader's etcd dies of the missing
 record, and the joiner finds its copy damaged. Only the third disk now contradicts the leader's, which founds the store again. The write is then on
-no disk, and after a reboot the VM cannot start. With --control no write is lost. Needs python3-grpcio."""
+no disk. With --control no write is lost. Needs python3-grpcio."""
 
 import struct
 import time
@@ -9,7 +9,7 @@ import time
 from rig.bad_erasure import BadErasure
 from rig.cluster import finish, wait
 from rig.lost_records import CONTROL
-from rig.site_events import SMALL
+from rig.site_events import NOTE, SMALL
 from rig.store_members import MEMBERS
 
 PAGE = 4096
@@ -37,10 +37,10 @@ def leaves(file, page=None):
 
 
 def write_until_a_page_replaces_itself(c, path):
-    """Returns the last value, a full page whose last write brought an entry of the journal, and what it held before."""
+    """Returns the last value, a full page whose last write brought a note, and what it held before."""
     file, earlier = open(path, "rb").read(), {}
     for value in range(100, 300):
-        c.confirmed_write("host-0", "db", 1, value)
+        c.keep_notes(value)
         for _ in range(20):
             time.sleep(0.02)
             before, file = file, open(path, "rb").read()
@@ -49,7 +49,7 @@ def write_until_a_page_replaces_itself(c, path):
                     earlier[at // PAGE] = before[at : at + PAGE]
         page = leaves(file)[-3]
         was, now = list(elements(earlier.get(page, bytes(PAGE)), 0)), list(elements(file, page))
-        if was and was == now[: len(was)] and any(b"journal/db/" in record for _, record in now[len(was) :]):
+        if was and was == now[: len(was)] and any(NOTE in record for _, record in now[len(was) :]):
             return value, page, earlier[page]
     raise RuntimeError("no page took the place of an older version of itself")
 
@@ -58,8 +58,6 @@ def main():
     with BadErasure("--hosts", 1, "--store-members", 3) as c:
         assert wait(lambda: all(c.log(member, '"message":"serving"') for member in MEMBERS), 60)
         c.put_keys("store-0", 10200)
-        c.set_flag("host-0", "--checkpoint-rate", "0")
-        c.restart("host-0")
         c.run("vm", "create", "db", *SMALL)
         leader = c.leader()
         path = c.data(leader) + "/live/member/snap/db"
@@ -69,9 +67,8 @@ def main():
             with open(path, "r+b") as database:
                 database.seek(page * PAGE)
                 database.write(earlier)
-        c.run("vm", "create", "other", *SMALL)
         for other in range(70):  # The history is compacted meanwhile.
-            c.confirmed_write("host-0", "other", 1, other)
+            c.keep_notes(other)
             time.sleep(1)
         c.restart(next(each for each in MEMBERS if each != leader))
         time.sleep(10)
@@ -79,12 +76,11 @@ def main():
         for member in MEMBERS:
             print(member, *c.log(member, '"message"')[-6:], sep="\n  ")
         c.power_off("host-0")
+        c.restart("controller-0")
         c.start("host-0")
-        wait(lambda: c.guest("host-0/run", "db", "read 1").startswith("ok"), 30)
-        answer = c.guest("host-0/run", "db", "read 1")
+        kept = all(map(c.has_note, range(100, value + 1))) and wait(lambda: c.runners("db"), 30)
         c.say("vm", "show", "db")
-        print(f"slot 1, confirmed as {value}, reads", answer)
-        return answer != f"ok {value}"
+        return not kept
 
 
 finish(main)

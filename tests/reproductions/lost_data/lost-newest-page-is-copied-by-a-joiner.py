@@ -1,4 +1,4 @@
-"""The leader's disk loses one write of one page: the database's newest, which keeps an older version of itself, without a guest's last confirmed
+"""The leader's disk loses one write of one page: the database's newest, which keeps an older version of itself, without the last confirmed
 write. The controller is down, so no revision follows, and no check sees a gap. A follower restarts and is sent that database. It is then at an earlier
 revision than the others, and compares keys only as of that one, so it serves without the write. The other members restart in turn. The write is then
 on no disk, and after a reboot the VM is missing. With --control no write is lost. Needs python3-grpcio."""
@@ -11,7 +11,7 @@ import time
 from rig.bad_erasure import BadErasure
 from rig.cluster import finish, wait
 from rig.lost_records import CONTROL
-from rig.site_events import SMALL
+from rig.site_events import NOTE, SMALL
 from rig.store_members import MEMBERS
 
 PAGE = 4096
@@ -43,13 +43,13 @@ def write_until_the_newest_page_replaces_itself(c, path):
     for value in range(100, 200):
         before = open(path, "rb").read()
         os.kill(controller, signal.SIGCONT)
-        c.confirmed_write("host-0", "db", 1, value)
+        c.keep_notes(value)
         os.kill(controller, signal.SIGSTOP)
         time.sleep(0.5)
         after = open(path, "rb").read()
         page = newest_page(after)
         was, now = list(elements(before.ljust(len(after), b"\0"), page)), list(elements(after, page))
-        if was and was == now[: len(was)] and any(b"journal/db/" in record for _, record in now[len(was) :]):
+        if was and was == now[: len(was)] and any(NOTE in record for _, record in now[len(was) :]):
             return value, page, before[page * PAGE : (page + 1) * PAGE]
     raise RuntimeError("the newest page never took the place of an older version of itself")
 
@@ -58,8 +58,6 @@ def main():
     with BadErasure("--hosts", 1, "--store-members", 3) as c:
         assert wait(lambda: all(c.log(member, '"message":"serving"') for member in MEMBERS), 60)
         c.put_keys("store-0", 10200)
-        c.set_flag("host-0", "--checkpoint-rate", "0")
-        c.restart("host-0")
         c.run("vm", "create", "db", *SMALL)
         leader = c.leader()
         path = c.data(leader) + "/live/member/snap/db"
@@ -79,11 +77,9 @@ def main():
             print(member, *c.log(member, '"message"')[-9:], sep="\n  ")
         c.power_off("host-0")
         c.start("controller-0", "host-0")
-        wait(lambda: c.guest("host-0/run", "db", "read 1").startswith("ok"), 30)
-        answer = c.guest("host-0/run", "db", "read 1")
+        kept = all(map(c.has_note, range(100, value + 1))) and wait(lambda: c.runners("db"), 30)
         c.say("vm", "show", "db")
-        print(f"slot 1, confirmed as {value}, reads", answer)
-        return answer != f"ok {value}"
+        return not kept
 
 
 finish(main)

@@ -1,26 +1,16 @@
-"""One bit of one guest's write goes bad in the database file of one store member. After a power cut that member founds the store,
-the other two copy its database and delete their own good ones, and the VM can never start again. The write, and all of the
-guest's others, had been confirmed, and two disks of three were sound. With --control no bit goes bad. Needs python3-grpcio."""
+"""One bit of a VM's record goes bad in the database file of one store member. After a power cut that member founds the store,
+the other two copy its database and delete their own good ones, and the VM can never start again. The record
+had been confirmed, and two disks of three were sound. With --control no bit goes bad. Needs python3-grpcio."""
 
 import os
-import socket
 import sys
 import time
 
-from rig.cluster import finish, varint, wait
+from rig.cluster import finish, wait
 from rig.site_events import SMALL
 from rig.store_members import MEMBERS, Stores
 
-VALUE = 0x5A17C0DE5A17C0DE
-
-
-def write_often(c, vm, times):
-    with socket.socket(socket.AF_UNIX) as s:
-        s.settimeout(20)
-        s.connect(f"{c.dir}/host-0/run/{vm}/guest.sock")
-        for i in range(times):
-            s.sendall(b"write 0 %d\n" % i)
-            assert s.recv(64) == b"ok\n"
+GROUP = "salted-code"
 
 
 def databases_with(c, text):
@@ -35,16 +25,14 @@ def databases_with(c, text):
 def main():
     with Stores("--hosts", 1, "--store-members", 3) as c:
         c.await_members()
-        for vm in ("db", "busy"):
-            c.run("vm", "create", vm, *SMALL)
-        c.confirmed_write("host-0", "db", 1, VALUE)
-        write_often(c, "busy", 5200)  # As any store that is a few minutes old, it then no longer replays its whole log.
+        c.run("vm", "create", "db", *SMALL, "--group", GROUP)
+        c.keep_notes(*range(5200))  # As any store that is a few minutes old, it then no longer replays its whole log.
         c.power_off("host-0")
         c.cut_power("controller-0")
         time.sleep(1)
         c.cut_power(*MEMBERS)
 
-        good = varint(VALUE)
+        good = GROUP.encode()
         print("databases that hold the write:", databases_with(c, good))
         if "--control" not in sys.argv:
             with open(c.data("store-0") + "/live/member/snap/db", "r+b") as file:
@@ -54,8 +42,7 @@ def main():
                 file.write(contents.replace(good, bytes([good[0] ^ 1]) + good[1:]))
         c.start(*MEMBERS, "controller-0", "host-0")
         c.await_members("store-1", "store-2")
-        read = lambda: c.guest("host-0/run", "db", "read 1") == f"ok {VALUE}"
-        kept = wait(read, 25)
+        kept = wait(lambda: c.serves("db", 1, 0), 25) and c.json("vm", "show", "db")["policy"]["group"] == GROUP
         c.say("vm", "list")
         print("databases that hold the write now:", databases_with(c, good))
         return not kept

@@ -3,7 +3,7 @@
 On the right disk, hosts were once powered off and truly fenced; they have long been back, and run VMs. If the store is away for
 under 1.5 s, a controller takes it for the one that it had, and goes on with its watch from the revision that it had reached. So
 it is fed the right disk's past as news, sees the old fences, and tells the hosts' present runs that they are fenced. The agents
-kill their VMs and exit, and the writes that were confirmed meanwhile are in no journal on that disk. Restarting the members on
+kill their VMs and exit. Restarting the members on
 the right disks takes about 1.1 s, which is quick enough. So that a busy machine can show it too, here each disk has a member of
 its own, and the right one is only frozen while the wrong one serves. It is a race, which is tried on up to three clusters.
 With --control, the store is away for 3 s.
@@ -50,8 +50,7 @@ def trial():
             site.stop(name)
         site.start(CONTROLLERS[0])
         time.sleep(9)
-        for _ in range(150):  # Ordinary work, so that the right disk is well ahead of the old one.
-            assert site.guest("host-0/run", "db-0", "write 0 1", 10) == "ok"
+        site.keep_notes(*range(150))  # Ordinary work, so that the right disk is well ahead of the old one.
         for vm, host in vms.items():
             site.power_off(host)
             site.run("host", "fence", host, "--powered-off", "--run", site.json("host", "show", host)["run"])
@@ -66,7 +65,7 @@ def trial():
             site.stop(CONTROLLERS[0])  # The others take over, or the fault would end them instead of the VMs.
             site.start("wrong", *CONTROLLERS[1:])
             for vm, host in vms.items():
-                assert wait(lambda: site.guest(host + "/run", vm, "write 1 7") == "ok", 30), "no write on the old disk"
+                assert site.managed_write(host, vm, 1, 7, 30), "no write on the old disk"
             time.sleep(2)
             for pid in {site.program("wrong")["pid"], *site.pids("etcd")} - set(right):
                 with contextlib.suppress(ProcessLookupError):  # An etcd dies with its supervisor.

@@ -100,7 +100,8 @@ def main():
             wait(lambda: not alive(real), 10)
         c.say("vm", "list")
         print("the real copy is alive:", alive(real))
-        return c.say("vm", "read", "db", 1).stdout.strip() != "222" or twice
+        noticed = wait(lambda: c.ask("cluster", "show").get("restore", "0") != "0" and c.serves("db", 1, 222), 30)
+        return twice or not noticed
 
 
 finish(main)

@@ -15,7 +15,7 @@ import time
 from rig.bad_erasure import BadErasure
 from rig.cluster import finish, wait
 from rig.lost_records import CONTROL
-from rig.site_events import SMALL
+from rig.site_events import NOTE, SMALL
 from rig.store_members import MEMBERS
 
 PAGE = 4096
@@ -49,13 +49,13 @@ def write_until_the_newest_page_replaces_itself(c, path):
     for value in range(100, 200):
         before = open(path, "rb").read()
         os.kill(controller, signal.SIGCONT)
-        c.confirmed_write("host-0", "db", 1, value)
+        c.keep_notes(value)
         os.kill(controller, signal.SIGSTOP)
         time.sleep(0.5)
         after = open(path, "rb").read()
         page = newest_page(after)
         was, now = list(elements(before.ljust(len(after), b"\0"), page)), list(elements(after, page))
-        if was and was == now[: len(was)] and any(b"journal/db/" in record for _, record in now[len(was) :]):
+        if was and was == now[: len(was)] and any(NOTE in record for _, record in now[len(was) :]):
             return value, page, before[page * PAGE : (page + 1) * PAGE]
     raise RuntimeError("the newest page never took the place of an older version of itself")
 
@@ -64,8 +64,6 @@ def main():
     with BadErasure("--hosts", 1, "--store-members", 3) as c:
         assert wait(lambda: all(c.log(member, '"message":"serving"') for member in MEMBERS), 60)
         c.put_keys("store-0", 10200)
-        c.set_flag("host-0", "--checkpoint-rate", "0")
-        c.restart("host-0")
         c.run("vm", "create", "db", *SMALL)
         leader = c.leader()
         joiner, third = (each for each in MEMBERS if each != leader)
@@ -73,7 +71,7 @@ def main():
             time.sleep(1)
             c.cut_power(joiner)
             for value in range(20):
-                c.confirmed_write("host-0", "db", 1, value)
+                c.keep_notes(value)
         path = c.data(leader) + "/live/member/snap/db"
         if LAGGING:
             os.kill(c.etcd_pid(third), signal.SIGSTOP)
@@ -120,11 +118,7 @@ def main():
         revision = c.status(joiner)["revision"]
         print(f"revision {confirmed} was confirmed, and the store serves at {revision}")
         c.start("controller-0", "host-0")
-        read = lambda: c.guest("host-0/run", "db", "read 1")
-        wait(lambda: read().startswith("ok"), 15)
-        c.say("vm", "show", "db")
-        print(f"slot 1, confirmed as {value}, reads", read())
-        return revision < confirmed
+        return revision < confirmed or c.has_note(value) is False
 
 
 finish(main)

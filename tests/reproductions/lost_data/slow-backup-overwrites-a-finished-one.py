@@ -18,7 +18,7 @@ class Site(Fleet, Stores):
 def main():
     with Site("--hosts", 2) as c:
         c.run("vm", "create", "db", *SMALL, "--on", "host-0")
-        c.run("vm", "write", "db", 7, 1)
+        c.run("vm", "set", "db", "--priority", 1)
         for i in range(400):  # So that the file takes a moment to write.
             put = pb(f1=b"/ballast/%d" % i, f2=os.urandom(100 << 10))
             assert wait(lambda: c.store_call(c.flag("controller-0", "--store"), "KV/Put", put, timeout=30), 60)
@@ -29,7 +29,7 @@ def main():
             assert slow.poll() is None, "the first backup was not caught"
         with c.frozen(slow.pid):
             assert not os.path.exists(first), "the first backup was caught too late"
-            c.run("vm", "write", "db", 7, 2, "--timeout", "30s")
+            c.run("vm", "set", "db", "--priority", 2, "--timeout", "30s")
             if c.say("cluster", "backup", backup).returncode != 0:
                 return False
             confirmed = open(backup, "rb").read()
@@ -47,8 +47,9 @@ def main():
         c.start("host-0")
         assert wait(lambda: c.ask("vm", "recover", "db"), 60)
         c.await_vm("db", "RUNNING")
-        print("slot 7 was 2 before the confirmed backup began, and is", value := c.json("vm", "read", "db", 7)["value"])
-        return value != "2"
+        priority = c.json("vm", "show", "db")["policy"]["priority"]
+        print("the priority was 2 before the confirmed backup began, and is", priority)
+        return priority != 2
 
 
 finish(main)

@@ -1,4 +1,4 @@
-"""Zeros take the place of the whole of a journal's entry in the database of a store of one, as they do if a wiped sector begins where the value
+"""Zeros take the place of the whole of a record in the database of a store of one, as they do if a wiped sector begins where the value
 does. The value passes for one from before there were checksums, so a backup has it and exits with 0. With --control nothing is wiped. Needs
 python3-grpcio."""
 

@@ -1,4 +1,4 @@
-"""In a store of one, garbage takes the place of the end of a journal's entry, with the whole of its checksum. The value passes for one from before
+"""In a store of one, garbage takes the place of the end of a record, with the whole of its checksum. The value passes for one from before
 there were checksums, and a backup copies it and exits with 0. With --control nothing is overwritten. Needs python3-grpcio."""
 
 import random

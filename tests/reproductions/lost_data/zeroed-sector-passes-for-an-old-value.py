@@ -1,7 +1,6 @@
-"""One sector of the database of the store's leader turns to zeros. It held the end of a journal's entry, with the whole
+"""One sector of the database of the store's leader turns to zeros. It held the end of a record, with the whole
 of that value's checksum. A value with neither mark nor hash passes for one from before there were checksums, so the
-member finds nothing wrong. The members are then restarted one at a time, and all three end up with the damage. When the
-VM's host reboots, the VM cannot start, and its confirmed writes are lost.
+member finds nothing wrong. The members are then restarted one at a time, and all three end up with the damage.
 
 With --backup no member restarts: `baton cluster backup` copies the damage and exits with 0, and that is restored. With
 --control no sector is damaged."""
@@ -14,11 +13,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from rig.cluster import finish, pb, unpb, wait
-from rig.site_events import SMALL
+from rig.site_events import NOTE, SMALL
 from rig.store_members import MEMBERS, Stores
 
 PAGE, SECTOR, CHECKSUM = 4096, 512, 12
-LARGE = 10**18
 
 
 def leaves(file, page):
@@ -38,7 +36,7 @@ def leaves(file, page):
 
 
 def sector_with_the_end_of_an_entry(database):
-    """One that holds nothing else, of an entry that the journal still has."""
+    """One that holds nothing else, with the key and the value of that note."""
     file = open(database, "rb").read()
     header = max((0, PAGE), key=lambda at: struct.unpack_from("<Q", file, at + 64))
     buckets = {
@@ -49,26 +47,25 @@ def sector_with_the_end_of_an_entry(database):
         for record in leaf:
             pair, end = unpb(record[1]), record[2]
             fits = record is leaf[-1] and leaf is not pages[-1] and CHECKSUM < end % SECTOR < len(pair.get(5, b""))
-            sectors[pair[1]] = end - end % SECTOR if fits else None
-    return next((at for key, at in sectors.items() if at and key.startswith(b"journal/db/")), None)
+            sectors[pair[1]] = (end - end % SECTOR, pair[1], pair[5]) if fits else None
+    return next((at for key, at in sectors.items() if at and key.startswith(NOTE)), None)
 
 
 def write_until_a_sector_goes_bad(c, member):
     database = c.data(member) + "/live/member/snap/db"
     for turn in range(100):
-        for slot in range(60):
-            c.confirmed_write("host-0", "db", slot, LARGE + turn)
+        c.keep_notes(*range(60 * turn, 60 * turn + 60))
         time.sleep(0.5)
         if sector := sector_with_the_end_of_an_entry(database):
             break
     assert sector
     if "--control" not in sys.argv:
         with open(database, "r+b") as file:
-            file.seek(sector)
+            file.seek(sector[0])
             file.write(bytes(SECTOR))
     wait(lambda: c.log(member, "damaged"), 15)  # A member checks its database every 10 s.
     print(f"{member} says of its database:", c.log(member, "damaged"))
-    return LARGE + turn
+    return sector[1:]
 
 
 def back_up_and_restore(c):
@@ -103,14 +100,15 @@ def main():
             with ThreadPoolExecutor(16) as pool:  # The leader then sends its database to a member that joins.
                 list(pool.map(lambda _: c.store_call(c.addresses()[0], "KV/Put", pb(f1="age")), range(10200)))
             leader = next(each for each in MEMBERS if c.status(each)["leads"])
-            confirmed = write_until_a_sector_goes_bad(c, leader)
+            key, value = write_until_a_sector_goes_bad(c, leader)
             restart_one_at_a_time(c, [each for each in MEMBERS if each != leader] + [leader])
             c.power_off("host-0")
             c.start("host-0")
         else:
-            confirmed = write_until_a_sector_goes_bad(c, "store-0")
+            key, value = write_until_a_sector_goes_bad(c, "store-0")
             back_up_and_restore(c)
-        kept = wait(lambda: c.serves("db", 59, confirmed), 30)
+        is_whole = lambda at: value in (c.store_call(at, "KV/Range", pb(f1=key)) or b"")
+        kept = wait(lambda: c.serves("db", 1, 0) and all(map(is_whole, c.addresses())), 30)
         c.say("vm", "show", "db")
         return not kept
 

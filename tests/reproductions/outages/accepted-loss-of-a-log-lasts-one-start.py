@@ -6,7 +6,7 @@ import glob
 import subprocess
 import time
 
-from rig.cluster import finish, pb, wait
+from rig.cluster import finish, pb
 from rig.lost_records import CONTROL
 from rig.site_events import SMALL
 from rig.store_members import Stores
@@ -30,7 +30,7 @@ def main():
 
         c.stop("store-0")
         c.start("store-0")
-        confirms = wait(lambda: c.guest("host-0/run", "db", "write 2 2") == "ok", 30)
+        confirms = c.managed_write("host-0", "db", 2, 2, 30)
         print(*c.log("store-0", '"message"')[-6:], sep="\n")
         return not confirms
 

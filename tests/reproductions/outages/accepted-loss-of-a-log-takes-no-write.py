@@ -6,7 +6,7 @@ import glob
 import subprocess
 import time
 
-from rig.cluster import finish, pb, wait
+from rig.cluster import finish, pb
 from rig.lost_records import CONTROL
 from rig.site_events import SMALL
 from rig.store_members import Stores
@@ -16,8 +16,7 @@ def main():
     with Stores("--hosts", 1) as c:
         c.run("vm", "create", "db", *SMALL)
         assert c.store_call(c.addresses()[0], "KV/Put", pb(f1="early", f2="an early value"))
-        for value in range(2000):
-            c.confirmed_write("host-0", "db", 1, value)
+        c.keep_notes(*range(2000))
         time.sleep(1)
         c.cut_power("store-0")
         path = max(glob.glob(c.data("store-0") + "/live/member/wal/*.wal"))
@@ -27,7 +26,7 @@ def main():
                 log.write(b"c")
         subprocess.run(c.program("store-0")["command"] + ["--accept-data-loss"], check=True)
         c.start("store-0")
-        confirms = wait(lambda: c.guest("host-0/run", "db", "write 2 1") == "ok", 45)
+        confirms = c.managed_write("host-0", "db", 2, 1, 45)
         print(*c.log("store-0", '"message"')[-8:], sep="\n")
         c.say("vm", "list", "--timeout", "5s")
         return not confirms

@@ -42,7 +42,7 @@ def main():
                 os.kill(c.program("host-0")["pid"], signal.SIGKILL)
                 c.start("host-0")
             end = time.monotonic() + 25
-            while not (served := c.guest("host-0/run", "db", "write 2 222") == "ok") and time.monotonic() < end:
+            while not (served := c.managed_write("host-0", "db", 2, 222)) and time.monotonic() < end:
                 if not alive(c.program("host-0")["pid"]):
                     c.start("host-0")  # As a service manager would.
             c.say("host", "list")

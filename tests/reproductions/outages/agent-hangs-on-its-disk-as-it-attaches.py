@@ -14,7 +14,7 @@ from rig.site_events import SMALL
 def main():
     with Fleet("--hosts", 3) as c:
         c.run("vm", "create", "db", "--on", "host-0", *SMALL)
-        writes = lambda: c.guest("host-0/run", "db", "write 2 222") == "ok"
+        writes = lambda: c.managed_write("host-0", "db", 2, 222)
         c.stop("controller-0")
         c.restart("host-0")
         assert wait(lambda: len(c.log("host-0", '"serving"')) == 2, 20)

@@ -6,7 +6,6 @@ import ctypes
 import os
 import signal
 
-from rig.cluster import wait
 from rig.data_path import in_own_network
 from rig.lost_records import CONTROL, Fleet
 from rig.site_events import SMALL
@@ -25,7 +24,7 @@ def main():
                 disk.close()
             os.kill(c.program("host-0")["pid"], signal.SIGKILL)
             c.start("host-0")
-            served = wait(lambda: c.guest("host-0/run", "db", "write 2 222") == "ok", 40)
+            served = c.managed_write("host-0", "db", 2, 222, 40)
             c.say("host", "list")
             print("a write was confirmed:", served)
             return not served

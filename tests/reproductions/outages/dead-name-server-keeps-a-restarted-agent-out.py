@@ -5,7 +5,6 @@ cannot be drained. With --control, the dead server is not listed. Needs root, fo
 import socket
 import threading
 
-from rig.cluster import wait
 from rig.data_path import in_own_network, sh
 from rig.lost_records import CONTROL, Fleet
 from rig.site_events import SMALL
@@ -35,7 +34,7 @@ def main():
         sh("mount", "--bind", conf.name, "/etc/resolv.conf")
         c.set_flag("host-0", "--controllers", "controller.test:" + c.flag("controller-0", "--listen").split(":")[1])
         c.restart("host-0")
-        confirmed = wait(lambda: c.guest("host-0/run", "db", "write 1 7", timeout=5) == "ok", 60)
+        confirmed = c.managed_write("host-0", "db", 1, 7, 60)
         print("a write was confirmed:", confirmed)
         c.say("host", "list")
         return not confirmed

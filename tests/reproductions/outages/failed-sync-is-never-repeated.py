@@ -3,6 +3,7 @@ host once to sync the store's position, which fails. It is never asked again, an
 stays down for good, although the disk has room again and nothing else is wrong. With --control the disk is never full."""
 
 import contextlib
+import glob
 import sys
 import time
 
@@ -33,8 +34,10 @@ def main():
         c.run("host", "fence", "host-0", "--powered-off", *run, "--timeout", "30s")
         time.sleep(3)
         open(disk + "/filler", "w").close()
-        resumed = wait(lambda: c.serves("db", 1, 111), 45)
-        print("resumed within 45 s of the disk having room:", bool(resumed))
+        synced = lambda: [open(file, "rb").read() for file in glob.glob(disk + "/.store-position.synced")]
+        before = synced()
+        resumed = wait(lambda: c.serves("db", 1, 111) and synced() != before, 45)
+        print("resumed, and synced, within 45 s of the disk having room:", bool(resumed))
         if not resumed:
             c.say("host", "list")
             c.say("vm", "show", "db")

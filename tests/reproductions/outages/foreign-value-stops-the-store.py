@@ -21,7 +21,7 @@ def main():
         assert c.store_call(c.addresses()[0], "KV/Put", pb(f1="note", f2=NOTE))
         assert c.store_call(c.addresses()[0], "KV/DeleteRange", pb(f1="note"))
         time.sleep(15)  # Each member checks its database in this time.
-        writes = lambda: c.guest("host-0/run", "db", "write 2 1") == "ok"
+        writes = lambda: c.managed_write("host-0", "db", 2, 1)
         if wait(writes, 20):
             return False
         for member in MEMBERS:

@@ -40,7 +40,9 @@ def main():
         time.sleep(3)
         assert wait(lambda: set(c.hosts().values()) == {"UP"}, 20)
         c.say("migrate", "db", "--to", "host-1", "--deadline", "10s")
-        return c.runners("db") != ["host-1"]
+        synced = lambda host: open(f"{c.dir}/{host}/data/.store-position.synced", "rb").read()
+        before = {host: synced(host) for host in FULL}
+        return c.runners("db") != ["host-1"] or not wait(lambda: all(synced(h) != before[h] for h in FULL), 30)
 
 
 in_own_network(main)

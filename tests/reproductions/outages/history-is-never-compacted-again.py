@@ -43,11 +43,13 @@ def main():
                 break
         began = time.monotonic()
         time.sleep(1)
-        answer = c.guest("host-0/run", "db", "write 1 2", 90)
+        confirmed = c.managed_write("host-0", "db", 1, 2, 90)
         print(
-            f"write, {time.monotonic() - began:.0f} s after old history filled the store:", answer, c.status("store-0")
+            f"write, {time.monotonic() - began:.0f} s after old history filled the store:",
+            confirmed,
+            c.status("store-0"),
         )
-        return answer != "ok"
+        return not confirmed
 
 
 finish(main)

@@ -37,7 +37,7 @@ def main():
             lift()
         time.sleep(5)
         c.cut_power("store-2")
-        confirms = wait(lambda: c.guest("host-0/run", "db", "write 1 1") == "ok", 40)
+        confirms = c.managed_write("host-0", "db", 1, 1, 40)
         print("members that let the controller in:", [member for member in MEMBERS if c.status(member)])
         c.say("vm", "list", "--timeout", "5s")
         return not confirms

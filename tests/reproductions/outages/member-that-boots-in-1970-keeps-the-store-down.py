@@ -35,10 +35,10 @@ def main():
         c.start("store-1", "store-2", "controller-0")
         time.sleep(10)
         set_clock(0)
-        answer = c.guest("host-0/run", "db", "write 1 222", 60)
-        print("write, for up to 60 s after the clock was corrected:", answer)
+        confirmed = c.managed_write("host-0", "db", 1, 222, 60)
+        print("write, for up to 60 s after the clock was corrected:", confirmed)
         print(*c.log("store-0", '"message"')[-2:], *c.log("store-1", "starting over")[-1:], sep="\n")
-        return answer != "ok"
+        return not confirmed
 
 
 finish(main)

@@ -36,11 +36,11 @@ def main():
         c.cut_power(SICK, SOUND[0])
         c.start(SICK, SOUND[0])
         began = time.monotonic()
-        answer = c.guest("host-0/run", "db", "write 1 3", 90)
-        print(f"write, {time.monotonic() - began:.0f} s after {SICK} and {SOUND[0]} restarted:", answer)
+        confirmed = c.managed_write("host-0", "db", 1, 3, 90)
+        print(f"write, {time.monotonic() - began:.0f} s after {SICK} and {SOUND[0]} restarted:", confirmed)
         for member in MEMBERS:
             print(f"{member}: founded {len(c.log(member, 'founding'))} times, joined {len(c.log(member, 'joining'))}")
-        return answer != "ok"
+        return not confirmed
 
 
 finish(main)

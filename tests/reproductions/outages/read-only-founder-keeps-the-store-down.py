@@ -36,9 +36,11 @@ def main():
         subprocess.run(["mount", "--bind", "-o", "ro", c.data(first), c.data(first)], check=True)
         c.undo.append(lambda: subprocess.run(["umount", c.data(first)]))
         c.start(*MEMBERS)
-        answer = c.guest("host-0/run", "db", "write 1 222", 40)
-        print(f"write, with the disk of {first} read-only:", answer, *(c.log(m, "no other disk")[-1:] for m in MEMBERS))
-        return answer != "ok"
+        confirmed = c.managed_write("host-0", "db", 1, 222, 40)
+        print(
+            f"write, with the disk of {first} read-only:", confirmed, *(c.log(m, "no other disk")[-1:] for m in MEMBERS)
+        )
+        return not confirmed
 
 
 finish(main)

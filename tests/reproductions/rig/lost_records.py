@@ -144,8 +144,11 @@ class Fleet(Site):
             shutil.rmtree(f"{self.dir}/{host}/{folder}")
 
     def unclaim(self, vm):
-        """Leaves a VM whose agent is down with no claim, as an agent of 0.1.0 does. A second copy can then start."""
-        shutil.rmtree(f"{self.dir}/storage/vms/{vm}")
+        """Forges a claim by a host that writes none, for a VM whose agent is down. A second copy can then start."""
+        folder = f"{self.dir}/storage/vms/{vm}"
+        newest = max(int(name) for name in os.listdir(folder) if name.isdigit())
+        with open(f"{folder}/{newest + 1}", "x") as claim:
+            claim.write('holders { host: "none" }')
 
     def runs_twice(self, vm, seconds):
         twice = wait(lambda: len(hosts := self.runners(vm)) > 1 and hosts, seconds)

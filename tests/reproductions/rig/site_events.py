@@ -6,14 +6,24 @@ import os
 import shutil
 import signal
 import subprocess
+import urllib.request
 
-from rig.cluster import Cluster, alive, wait
+from rig.cluster import Cluster, alive, pb, wait
 from rig.ports import free_address
 
+os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 SMALL = ("--memory", "4MiB")
+# The store's key for each note begins with this. See Site.keep_notes.
+NOTE = b"state/receipt/note-"
+
+
+def key_of_note(number):
+    return NOTE + b"%06d" % number
 
 
 class Site(Cluster):
+    api = None
+
     def start(self, *names):
         for name in names:
             state = self.state()
@@ -114,12 +124,55 @@ class Site(Cluster):
         hosts = [p["name"] for p in self.state()["programs"] if p["name"].startswith("host-")]
         return [host for host in hosts if '"running"' in self.guest(host + "/run", vm, "stat")]
 
+    def is_attached(self, host):
+        """By its agent's own word. The records say so for some seconds after it has gone."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with contextlib.suppress(OSError), opener.open(
+            f"http://{self.flag(host, '--metrics')}/metrics", None, 3
+        ) as page:
+            return b"\nbaton_host_attached 1" in page.read()
+        return False
+
+    def managed_write(self, host, vm, slot, value, seconds=0):
+        """Whether the whole chain works: the agent is attached, the store confirms a change to the VM, which is recorded
+        as running there, and the guest confirms that write. The last needs none of the others."""
+
+        def works():
+            changed = self.is_attached(host) and self.ask("vm", "set", vm, "--priority", 1)
+            is_recorded = changed and (changed[0]["state"], changed[0]["host"]) == ("RUNNING", host)
+            return bool(is_recorded) and self.guest(host + "/run", vm, f"write {slot} {value}") == "ok"
+
+        return wait(works, seconds)
+
+    def keep_notes(self, *numbers):
+        """Has the API keep one small record for each, in a write of its own: the answer to a call with that key."""
+        for number in numbers:
+            assert wait(lambda: self.delete_nothing("none", number), 30) == "NOT_FOUND", "no note is confirmed"
+
+    def has_note(self, number, seconds=30):
+        """None if controller-0 does not answer. It answers from memory, unless it has started since."""
+        answer = wait(lambda: self.delete_nothing("another", number), seconds)
+        return answer and answer != "NOT_FOUND"
+
+    def delete_nothing(self, vm, number):
+        import grpc
+
+        if not self.api:
+            self.api = self.channel("operator-local")
+        request = pb(f1=vm, f2=f"note-{number:06}", f50="none")
+        code = self.api.unary_unary("/baton.v1.Baton/DeleteVm").future(request, timeout=10).code()
+        if code in (grpc.StatusCode.NOT_FOUND, grpc.StatusCode.INVALID_ARGUMENT):
+            return code.name
+        self.api = self.api.close()
+
     def serves(self, vm, slot, value):
-        """It runs once, is listed as running there, has that value in that slot, and confirms a write."""
+        """It runs once, under an agent that is attached, and is listed as running there. It has that value in that slot,
+        and confirms a write."""
         hosts, listed = self.runners(vm), self.ask("vm", "show", vm)
         return (
             len(hosts) == 1
             and (listed.get("state"), listed.get("host")) == ("RUNNING", hosts[0])
+            and self.is_attached(hosts[0])
             and self.guest(hosts[0] + "/run", vm, f"read {slot}") == f"ok {value}"
             and self.guest(hosts[0] + "/run", vm, "write 255 1") == "ok"
         )

@@ -9,7 +9,6 @@ import threading
 from rig.cluster import alive, unpb, wait
 from rig.site_events import Site
 
-os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 MEMBERS = ("store-0", "store-1", "store-2")
 
 
@@ -81,9 +80,7 @@ class Stores(Site):
         assert wait(lambda: all(map(self.status, members or MEMBERS)), seconds), "the store does not serve"
 
     def confirmed_write(self, host, vm, slot, value, seconds=30):
-        assert wait(
-            lambda: self.guest(host + "/run", vm, f"write {slot} {value}") == "ok", seconds
-        ), "no write is confirmed"
+        assert self.managed_write(host, vm, slot, value, seconds), "no write is confirmed"
 
 
 class Wire:

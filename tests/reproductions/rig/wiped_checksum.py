@@ -1,11 +1,11 @@
-"""A store member whose disk has put other bytes where the checksum of a journal's entry was."""
+"""A store member whose disk has put other bytes where the checksum of a record was."""
 
 import re
 
 from rig.bad_erasure import BadErasure
 from rig.cluster import pb, unpb, wait
 from rig.lost_records import CONTROL
-from rig.site_events import SMALL
+from rig.site_events import SMALL, key_of_note
 
 CHECKSUM = 12
 
@@ -14,9 +14,9 @@ class WipedChecksum(BadErasure):
     def write_an_entry(self):
         """Returns its key and its value, and leaves no controller running."""
         self.run("vm", "create", "db", *SMALL)
-        self.confirmed_write("host-0", "db", 1, 10**18)
+        self.keep_notes(1)
         self.cut_power("controller-0")
-        pair = unpb(unpb(self.ask("store-0", "KV/Range", pb(f1="journal/db/", f2="journal/db0")))[2])
+        pair = unpb(unpb(self.ask("store-0", "KV/Range", pb(f1=key_of_note(1))))[2])
         return pair[1], pair[5]
 
     def overwrite_the_end(self, member, value, end):

@@ -1,7 +1,7 @@
 """A host that was taken over is the destination of 60 of an honest host's VMs, as it may be in a drain. It waits until all are
 offered, and aborts each with an explanation of 2 MiB. The honest agent passes each explanation on to its controller whole.
 Together they are more than it lets itself queue, so it drops its own stream; and does so again each time that it attaches.
-Its guests get no write confirmed, long after the liar is revoked. With --control, the explanations are short.
+That goes on long after the liar is revoked. With --control, the explanations are short.
 Needs python3-grpcio."""
 
 import contextlib
@@ -46,7 +46,7 @@ def main():
         assert aborted.wait(40)
         c.run("revoke", "host:host-0")
         time.sleep(20)
-        writer = Writer(c, "host-1", "db")
+        writer, lost_before = Writer(c, "host-1", "db"), c.log("host-1", "controller_lost")
         time.sleep(30)
         waited = writer.worst()
         print(
@@ -54,7 +54,8 @@ def main():
         )
         print(len(lost := c.log("host-1", "controller_lost")), "streams were lost", *lost[-1:])
         c.say("host", "list")
-        return waited > 5
+        # A busy machine may cost it one stream.
+        return waited > 5 or len(lost) > len(lost_before) + 1 or not c.managed_write("host-1", "db", 2, 2, 5)
 
 
 finish(main)

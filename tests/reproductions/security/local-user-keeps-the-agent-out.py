@@ -48,10 +48,10 @@ def main():
             assert (said := locker.stdout.readline().strip())
             print(said)
         c.restart("host-0")
-        answer = c.guest("host-0/run", "db", "write 1 1", 30)
-        print("db's write, in the 30 s after its agent restarted:", answer)
+        confirmed = c.managed_write("host-0", "db", 1, 1, 30)
+        print("db's write, in the 30 s after its agent restarted:", confirmed)
         c.say("host", "show", "host-0")
-        return answer != "ok"
+        return not confirmed
 
 
 finish(main)

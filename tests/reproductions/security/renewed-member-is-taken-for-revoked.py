@@ -40,7 +40,7 @@ def main():
 
         all_serve = all(serves_again(c, member, lambda: revoke_on(member)) for member in MEMBERS)
         c.restart("store-0")
-        confirmed = wait(lambda: c.guest("host-0/run", "db", "write 1 111") == "ok", 30)
+        confirmed = c.managed_write("host-0", "db", 1, 111, 30)
         print("after a restart of store-0, a guest's write is", "confirmed" if confirmed else "not confirmed")
         return not (all_serve and confirmed)
 

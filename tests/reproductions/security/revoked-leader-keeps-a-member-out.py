@@ -15,9 +15,8 @@ def main():
     with Stores("--hosts", 1, "--store-members", 3) as c:
         c.run("vm", "create", "db", *SMALL)
         c.await_members()
-        while (c.status("store-0") or {"index": 0})["index"] < 11_000:
-            for value in range(500):
-                c.guest("host-0/run", "db", f"write 1 {value}")
+        while (index := (c.status("store-0") or {"index": 0})["index"]) < 11_000:
+            c.keep_notes(*range(index, index + 500))
         leader = next(member for member in MEMBERS if c.status(member)["leads"])
         first, other = (member for member in MEMBERS if member != leader)
         stolen = c.flag(other if CONTROL else leader, "--certs") + "/tls.crt"

@@ -70,7 +70,7 @@ def main():
         c.say("host", "list")
         c.say("vm", "list")
         print(*c.log("controller-0", "refused a host")[-1:])
-        return waited > 3 or not moved or moved.returncode != 0
+        return waited > 3 or not c.is_attached("host-1") or not moved or moved.returncode != 0
 
 
 finish(main)

@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 
-from rig.cluster import finish, wait
+from rig.cluster import finish
 from rig.site_events import SMALL, Site
 
 
@@ -28,15 +28,15 @@ def main():
             if sys.argv[1:] == ["--control"]:
                 collect.start()
             c.start("host-0")
-            assert wait(lambda: c.guest("host-0/run", "db", "write 1 1") == "ok", 20)
+            assert c.managed_write("host-0", "db", 1, 1, 20)
             address, port = c.flag("host-0", "--listen").rsplit(":", 1)
             for _ in range(60):
                 socket.create_connection((address, int(port))).close()
                 time.sleep(0.12)
             time.sleep(5)
-            answer = c.guest("host-0/run", "db", "write 1 2", timeout=10)
-            print("a guest's write:", answer, "; the host is", c.ask("host", "show", "host-0").get("state"))
-            return answer != "ok"
+            confirmed = c.managed_write("host-0", "db", 1, 2, 10)
+            print("a guest's write:", confirmed, "; the host is", c.ask("host", "show", "host-0").get("state"))
+            return not confirmed
         finally:
             if not collect.is_alive():
                 collect.start()

@@ -16,8 +16,7 @@ def main():
         wire = c.wire_to_store("controller-0")
         c.run("vm", "create", "db", "--on", "host-0", *SMALL)
         c.copy_store_disk("old")
-        for value in range(1000):  # The work that the old disk lacks.
-            assert c.guest("host-0/run", "db", f"write 1 {value}", 20) == "ok"
+        c.keep_notes(*range(1000))  # The work that the old disk lacks.
         assert wait(lambda: c.ask(*cut_off, "vm", "show", "db").get("state") == "RUNNING", 20)
 
         wire.cut()

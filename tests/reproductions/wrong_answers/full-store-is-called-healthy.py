@@ -33,10 +33,12 @@ def main():
             time.sleep(5)
             samples, writes = [], set()
             for _ in range(40):
-                writes.add(c.guest("host-0/run", "db", "write 1 222", 1))
+                change = subprocess.Popen(["baton", "--dir", c.dir, *"vm set db --priority 1 --timeout 1s".split()])
+                time.sleep(1)
+                writes.add(change.wait())
                 samples.append(int(metric(c, "baton_store_healthy")))
-            print("the guest's writes:", writes, "\nbaton_store_healthy, each second:", "".join(map(str, samples)))
-            assert "ok" not in writes, "the store still takes writes"
+            print("the changes exit with:", writes, "\nbaton_store_healthy, each second:", "".join(map(str, samples)))
+            assert 0 not in writes, "the store still takes writes"
             return "0" * 30 not in "".join(map(str, samples))
         finally:
             looking.kill()

@@ -30,12 +30,13 @@ def main():
             c.restore("backup", *good)
 
         def waiting():
-            return [f"db-{i}" for i in range(RACKS) if c.guest(f"host-{i}/run", f"db-{i}", "write 1 1", 1) != "ok"]
+            running = {vm["name"] for vm in c.ask(*good, "vm", "list") if vm["state"] == "RUNNING"}
+            return [f"db-{i}" for i in range(RACKS) if not (f"db-{i}" in running and c.is_attached(f"host-{i}"))]
 
         wait(lambda: not waiting(), 45)
         stuck = waiting()
         c.say(*good, "vm", "list")
-        print("guests that confirm no write:", stuck)
+        print("VMs that are not recorded as running:", stuck)
         if stuck:
             c.stop("controller-0")
             wait(lambda: not waiting(), 15)

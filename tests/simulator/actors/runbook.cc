@@ -12,10 +12,9 @@ namespace {
 using control::Api;
 using State = model::Process::State;
 
-v1::RecoverVmsRequest recovery_of(const VmName& vm, bool earlier_journal) {
+v1::RecoverVmsRequest recovery_of(const VmName& vm) {
   v1::RecoverVmsRequest request;
   request.add_names(vm.value);
-  request.set_earlier_journal(earlier_journal);
   return request;
 }
 
@@ -60,18 +59,33 @@ void Runbook::resolve_vms() {
       if (host.vms().find(vm.name) && !runs_as_recorded(host, vm.name)) adopt_or_end({host.name(), vm.name});
     }
     recover(vm.name);
+    delete_again(vm.name);
   }
 }
 
 void Runbook::recover(const VmName& vm) {
   const auto is_true = [this, vm] {
     const cluster::VmRecord* record = record_of(vm);
-    return record && !is_fake(*record) && runs_nowhere(vm, record->id());
+    return record && runs_nowhere(vm, record->id());
   };
-  client_.change_as_seen(is_true, &Api::recover_vms, recovery_of(vm, /*earlier_journal=*/false),
-                         [this](const auto& recovered) {
-                           if (recovered.ok()) world_.log.reach("operator", "recovered a VM");
-                         });
+  client_.change_as_seen(is_true, &Api::recover_vms, recovery_of(vm), [this](const auto& recovered) {
+    if (recovered.ok()) world_.log.reach("operator", "recovered a VM");
+  });
+}
+
+// A VM whose deletion the store has lost says so as it fails to start.
+void Runbook::delete_again(const VmName& vm) {
+  const auto was_deleted = [this, vm] {
+    const cluster::VmRecord* record = record_of(vm);
+    return record && !record->deleting() && std::ranges::any_of(record->start_failures(), [](const auto& failure) {
+             return failure.reason().starts_with("the VM was deleted");
+           });
+  };
+  v1::ChangeRequest request;
+  request.set_name(vm.value);
+  client_.change_as_seen(was_deleted, &Api::delete_vm, request, [this](const auto& deleted) {
+    if (deleted.ok()) world_.log.reach("operator", "deleted a VM again");
+  });
 }
 
 void Runbook::adopt_or_end(const Place& place) {
@@ -158,25 +172,6 @@ void Runbook::undo_liars_claims() {
   if (!fenced && std::ranges::none_of(world_.records.vms, runs_elsewhere)) {
     client_.change(&Api::fence_host, fence_of(world_, liar->first));
   }
-  for (const auto& [name, record] : world_.records.vms) {
-    const auto still_fake = [this, vm = VmName{name}] {
-      const cluster::VmRecord* fake = record_of(vm);
-      if (!fake || !is_fake(*fake)) return false;
-      if (fake->generation() != world_.records.generation) return runs_nowhere(vm, fake->id());
-      const HostName owner{fake->owner()};
-      if (owner == Liar::kName || !runs_as_recorded(world_.host(owner), vm)) return false;
-      survival_.allow_to_end({owner, vm});
-      return true;
-    };
-    client_.change_as_seen(still_fake, &Api::recover_vms, recovery_of(VmName{name}, /*earlier_journal=*/true),
-                           [this](const auto& recovered) {
-                             if (recovered.ok()) world_.log.reach("operator", "went back to an earlier journal");
-                           });
-  }
-}
-
-bool Runbook::is_fake(const cluster::VmRecord& record) const {
-  return Liar::kName.is(record.adopted().host()) && record.journal() > std::ranges::max(record.earlier_journals());
 }
 
 bool Runbook::runs_as_recorded(Host& host, const VmName& vm) const {

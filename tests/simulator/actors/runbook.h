@@ -25,8 +25,6 @@ class Runbook final : public Witness {
   bool runs_as_recorded(Host& host, const VmName& vm) const;
   // Whether that host has a copy of the VM that is not given up, or may be about to start one.
   bool may_run(Host& host, const VmName& vm, uint64_t vm_id) const;
-  // The VM's record follows a copy that the liar made up.
-  bool is_fake(const cluster::VmRecord& record) const;
 
  private:
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
@@ -34,6 +32,7 @@ class Runbook final : public Witness {
   void on_claim_refused(const Place& place) override { starts_.erase(place); }
   void on_note(const HostName& host, std::string_view event) override;
 
+  void delete_again(const VmName& vm);
   void recover(const VmName& vm);
   void adopt_or_end(const Place& place);
   bool runs_nowhere(const VmName& vm, uint64_t vm_id) const;

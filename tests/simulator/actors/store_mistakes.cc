@@ -84,17 +84,18 @@ void StoreMistakes::go_back_to(const Disk& disk, bool announced) {
   note_lost_writes(std::move(replaced), std::move(witnesses));
 }
 
-// If they are half of the voters, every strict majority includes one.
+// The voters that can show it, if those are half of them, since every strict majority then includes one. Otherwise any.
 std::set<HostName> StoreMistakes::witnesses_against(const Disk& disk) const {
   const cluster::ClusterRecord record = cluster_record_in(disk.entries);
   const std::set<HostName> voters = voters_in(disk.entries);
   std::set<HostName> witnesses;
+  std::set<HostName> voting;
   for (const Host& host : world_.hosts) {
-    if (voters.contains(host.name()) && is_beyond(host.position(), record, disk.revision))
-      witnesses.insert(host.name());
+    if (!is_beyond(host.position(), record, disk.revision)) continue;
+    witnesses.insert(host.name());
+    if (voters.contains(host.name())) voting.insert(host.name());
   }
-  if (2 * witnesses.size() < voters.size()) witnesses.clear();
-  return witnesses;
+  return 2 * voting.size() < voters.size() ? witnesses : voting;
 }
 
 void StoreMistakes::note_lost_writes(Disk replaced, std::set<HostName> witnesses) {

@@ -2,6 +2,7 @@
 #include "tests/simulator/checkers/claim_checker.h"
 
 #include "storage/claim_files.h"
+#include "tests/simulator/world/voters.h"
 
 namespace baton::simulator {
 
@@ -38,11 +39,19 @@ void ClaimChecker::on_vm_record(const cluster::VmRecord& before, const cluster::
   world_.log.violate("claims", "{} is recorded as moved, and its claim still names both hosts", vm.value);
 }
 
+void ClaimChecker::on_writes_lost() {
+  const std::set<HostName> voters = voters_in(world_.store.entries());
+  const auto& witnesses = world_.rollback_witnesses;
+  const auto votes = std::ranges::count_if(witnesses, [&](const HostName& host) { return voters.contains(host); });
+  may_go_unnoticed_ |= !witnesses.empty() && 2 * votes < std::ssize(voters);
+}
+
 void ClaimChecker::on_claim_refused(const Place& place) {
   if (!records_lost_) {
     return world_.log.violate("promise 2", "{} was refused the claim on {}, though no record was lost",
                               place.host.value, place.vm.value);
   }
+  if (may_go_unnoticed_) return;
   // Lost records may leave a claim without proof of its end. They still must not have a running VM started again.
   const auto record = world_.records.vms.find(place.vm.value);
   if (record == world_.records.vms.end()) return;

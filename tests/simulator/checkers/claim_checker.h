@@ -16,12 +16,15 @@ class ClaimChecker : public Witness {
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
   void on_claim_refused(const Place& place) override;
   void on_disks_swapped() override { records_lost_ = true; }
+  void on_writes_lost() override;
 
   uint64_t newest_number(const VmName& vm) const;
   claims::Claim claim(const VmName& vm, uint64_t number) const;
 
   World& world_;
   bool records_lost_ = false;
+  // There has been a rollback that most voters could not show, so only the claims protect a VM.
+  bool may_go_unnoticed_ = false;
   std::map<Place, uint64_t> newest_at_last_run_;
 };
 

@@ -1,6 +1,5 @@
-// Promise 7 for journals, whatever the store has lost: a journal only ever grows, one that was set aside is not written
-// again, and a VM that starts from its journal has all that it confirmed. That includes what an adopted copy confirmed
-// before it was adopted.
+// Promise 7 for guests, whatever the store has lost and whatever an operator has said: a VM that starts, or that
+// confirms anything, has every input that any copy of it has confirmed.
 #pragma once
 
 #include "tests/simulator/world/world.h"
@@ -19,20 +18,14 @@ class JournalChecker final : public Witness {
   };
   // The latest process to have run a VM on a host.
   struct Copy {
+    uint64_t vm_id = 0;
     Inputs applied;
-    Inputs confirmed;
-    // Its journal, if an operator has since gone back to an earlier one. The copy may have yet to hear of that.
-    std::string set_aside;
   };
 
   void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;
   void on_input(const Place& place, const model::Snapshot& after) override;
   void on_confirmed(const Place& place, uint64_t sequence) override;
-  void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
-  void on_journal(const std::string& journal, const journal::Entry* entry) override;
-  void on_disks_swapped() override;
 
-  void note_end(const std::string& journal, const journal::Entry& entry);
   Inputs cut_back(Inputs inputs, uint64_t sequence) const;
   bool includes(Inputs longer, Inputs shorter) const;
 
@@ -40,10 +33,8 @@ class JournalChecker final : public Witness {
   // Each history that there has been, and the one before its last input.
   std::map<uint64_t, uint64_t> parents_;
   std::map<Place, Copy> copies_;
-  // By journal.
-  std::map<std::string, Inputs> ends_;
-  // What the VM must have whenever it starts. Only lost writes and an operator's word lower it.
-  std::map<VmName, Inputs> owed_;
+  // By the VM's id. Nothing lowers it.
+  std::map<uint64_t, Inputs> confirmed_;
 };
 
 }  // namespace baton::simulator

@@ -89,6 +89,21 @@ TEST(Brakes, AHostWhoseGuestsRunIsLeftOn) {
   }
 }
 
+TEST(Brakes, AnEmptyHostThatIsGivenAVmAsItsAgentStopsIsLeftOn) {
+  for (const char* fault : {"kill", "pause_agent"}) {
+    Scenario scenario = fleet_of(4);
+    scenario.vms.pop_back();
+    Site site(scenario);
+    site.strike(fault, 3);
+    v1::CreateVmRequest request;
+    request.set_name("late");
+    request.set_host(host_name(3));
+    *request.mutable_spec() = site.world.records.vms.at(vm_name(0).value).spec();
+    site.client.change(&Api::create_vm, request);
+    expect_held(site, 3, v1::HostPower::SEEN_ALIVE);
+  }
+}
+
 TEST(Brakes, AnOutletThatReadsOffIsNotBelievedAgainstTheBmcOrTheBeat) {
   Site site(fleet_of(6), "wait_ms: 1000 max_cuts: 0");
   site.grid[site.world.hosts[0]] = {.miswired = true};

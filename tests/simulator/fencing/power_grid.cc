@@ -89,8 +89,8 @@ void PowerGrid::send_cut(Host& host, Duration delay) {
   world_.log.reach("power", "cut");
   if (record.cut_run() != record.run()) world_.log.violate("fencing", "{} is sent a cut that is not on record", name);
   const Machine& machine = (*this)[host];
-  if (machine.looked_at >= world_.now() - kLookEvery && machine.guests_run_since < world_.now() - kTimeToBeSeen)
-    world_.log.violate("fencing", "{} is sent a cut while its guests run", name);
+  if (machine.looked_at >= world_.now() - kLookEvery && machine.runs_since < world_.now() - kTimeToBeSeen)
+    world_.log.violate("fencing", "{} is sent a cut while it runs", name);
   if (delay == Duration::max()) return;
   world_.after(delay, [this, &host, &record, run = record.run(), delay] {
     if (delay > 1s) world_.log.reach("power", host.has_agent() ? "late cut of a host with an agent" : "late cut");
@@ -105,14 +105,13 @@ void PowerGrid::beat(Host& host) {
   Machine& machine = (*this)[host];
   const Time now = world_.now();
   const bool was_frozen = std::exchange(machine.looked_at, now) < now - kLookEvery;
-  machine.guests_run_since = host.holds_no_vm() ? kNever : was_frozen ? now : std::min(machine.guests_run_since, now);
-
   const Host::BeatOrders& orders = host.beat_orders;
+  machine.runs_since = orders.interval_ms == 0 ? kNever : was_frozen ? now : std::min(machine.runs_since, now);
   if (machine.off || orders.interval_ms == 0) return;
   std::string& text = world_.files[host::BeatFile::path_of(host.name().value)];
   const host::BeatFile last = host::BeatFile::parse(text).value_or(host::BeatFile{});
   const uint64_t now_ms = to_ms(now.time_since_epoch());
-  const bool is_due = now >= orders.beat_from && now_ms >= last.stamp + orders.interval_ms && !host.holds_no_vm();
+  const bool is_due = now >= orders.beat_from && now_ms >= last.stamp + orders.interval_ms;
   if (is_due || last.run != orders.run.value || last.interval_ms != orders.interval_ms)
     text = host::BeatFile{orders.run.value, orders.interval_ms, now_ms}.text();
 }

@@ -21,8 +21,8 @@ class PowerGrid {
     Mood outlet = Mood::kSound;
     // Its outlet is in fact that of some machine which is off.
     bool miswired = false;
-    // Since when its guests have run without a break, if they did at the last look.
-    Time guests_run_since = kNever;
+    // Since when it has run without a break, if at the last look it had had an agent since it booted.
+    Time runs_since = kNever;
     Time looked_at;
   };
 

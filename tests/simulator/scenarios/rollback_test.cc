@@ -1,5 +1,5 @@
 // The store goes back to an old copy of itself, and nobody says so.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "tests/simulator/actors/absences.h"
 #include "tests/simulator/actors/operator.h"
@@ -83,23 +83,30 @@ TEST_F(Rollback, AVmOnAHostThatJoinedAfterTheBackupAndCannotBeReachedIsNotStarte
   EXPECT_EQ(state_on(3), State::kRunning);
 }
 
-TEST_F(Rollback, AVmIsNotEvenPausedForAMigrationThatMostVotersCouldNotShow) {
+TEST_F(Rollback, AVmThatMovedWhileMostVotersWereCutOffIsNotStartedAgainByAStoreThatOnlyTheyVouchFor) {
   absences.come_back(hosts[3]);
   world.run_for(5s);
   ASSERT_FALSE(voters_in(world.store.entries()).contains(hosts[3].name()));
   for (const size_t host : {1, 2}) ++hosts[host].node().unplugged;
+  mistakes.take_backup();
   people.migrate(vm, host_name(3));
-  world.run_for(15s);
-  const v1::Migration& failed = world.records.migrations.begin()->second;
-  EXPECT_EQ(failed.state(), v1::Migration::FAILED);
-  EXPECT_TRUE(failed.failure().detail().ends_with("voters had yet to hear of the attempt")) << failed.DebugString();
-  EXPECT_EQ(failed.tally().pauses_undone(), 0);
-  EXPECT_EQ(state_on(0), State::kRunning);
+  world.run_for(5s);
+  ASSERT_EQ(state_on(3), State::kRunning);
 
-  people.migrate(vm, host_name(3));
-  world.run_for(1s);
-  --hosts[1].node().unplugged;
-  world.run_for(10s);
+  hosts[0].wipe_disk();
+  hosts[0].crash(/*power_lost=*/true);
+  ++hosts[3].node().unplugged;
+  ASSERT_TRUE(mistakes.roll_back());
+  for (const size_t host : {1, 2}) --hosts[host].node().unplugged;
+  hosts[0].start_agent();
+  world.run_for(60s);
+  ASSERT_FALSE(awaits_majority(world.store.entries()));
+  ASSERT_EQ(record().generation(), world.records.generation);
+  EXPECT_EQ(state_on(0), std::nullopt);
+
+  --hosts[3].node().unplugged;
+  world.run_for(60s);
+  EXPECT_EQ(record().owner(), host_name(3));
   EXPECT_EQ(state_on(3), State::kRunning);
 }
 
@@ -158,6 +165,22 @@ TEST_F(Rollback, AnAgentSurvivesAVmThatBeginsPrecopyAfterItsRecordWasForgotten) 
   hosts[0].vm_executor().release();
   world.run_for(10s);
   EXPECT_EQ(record().generation(), world.records.generation);
+}
+
+TEST(JournalChecker, FindsAVmThatStartsWithoutAConfirmedWrite) {
+  const Scenario scenario = one_vm();
+  World world{scenario.fleet, /*seed=*/1};
+  JournalChecker checker{world};
+  Operator people{world, scenario};
+  world.run_for(5s);
+  people.keep_vms();
+  world.run_for(5s);
+  ASSERT_TRUE(world.hosts[0].vms().write(vm_name(0), 7));
+  world.run_for(1s);
+  std::erase_if(world.files, [](const auto& file) { return file.first.find("/guest-") != std::string::npos; });
+  world.hosts[0].kill_vm(vm_name(0));
+  world.run_for(5s);
+  EXPECT_THAT(world.log.violation(), testing::Optional(testing::HasSubstr("inputs that it confirmed")));
 }
 
 }  // namespace

@@ -102,7 +102,6 @@ constexpr std::array kRareBranchesAfterMistakes = {
     "operator/adopted a VM",
     "operator/ended a copy",
     "operator/recovered a VM",
-    "operator/went back to an earlier journal",
     "record/adopted",
     "record/claimed by the liar",
 };
@@ -139,6 +138,20 @@ TEST(Simulator, ASeedReplaysExactly) {
   EXPECT_THAT(trace, testing::HasSubstr("RUNS from migration"));
   EXPECT_TRUE(trace == trace_of(1));
   EXPECT_FALSE(trace == trace_of(2));
+}
+
+// These are among the README's known issues. A change that shifts the random numbers may hide them from their
+// seeds.
+TEST(KnownIssue, APausedCopyIsNotAdoptedWhileAHostIsAway) {
+  EXPECT_THAT(run_trial(721600970).violation, testing::Optional(testing::HasSubstr("still has a copy")));
+}
+
+TEST(KnownIssue, AnEasyVmThatOutwritesItsShareMovesLate) {
+  EXPECT_THAT(run_trial(731100828).violation, testing::Optional(testing::HasSubstr("unfinished after 6 s")));
+}
+
+TEST(KnownIssue, ADeadDestinationsClaimBrieflyStopsItsSource) {
+  EXPECT_THAT(run_trial(731900723).violation, testing::Optional(testing::HasSubstr("was refused the claim")));
 }
 
 TEST(Simulator, TracingChangesNothing) {

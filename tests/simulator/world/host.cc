@@ -68,6 +68,7 @@ void Host::crash(bool power_lost) {
   striking_ = true;
   stop_agent();
   vms_.crash();
+  beat_orders = {};
   striking_ = false;
   running_vms_.clear();
   stop_clone_if_nothing_holds_it_off();
@@ -193,6 +194,9 @@ model::Options Host::with_faults(model::Options options) {
   options.agents_scheduler = &agent_executor_;
   options.distort = [this](const VmName&, vm::DeviceStatus& status) { garble(status); };
   options.out_of_memory = [this](const VmName&) { return broken > 0 || (short_of_memory > 0 && random_.chance(0.7)); };
+  options.use_storage = [this](journal::Call call, storage::Storage::Done done) {
+    storage_.call_for_vm(std::move(call), vm_executor_, std::move(done));
+  };
   return options;
 }
 

@@ -37,11 +37,6 @@ std::string name_of_change(const cluster::VmRecord& before, const cluster::VmRec
 
 }  // namespace
 
-std::string journal_of(std::string_view key) {
-  key.remove_prefix(control::keys::kJournal.size());
-  return std::string(key.substr(0, key.rfind('/')));
-}
-
 Records::Records(MemoryStore& store, const Witnesses& witnesses, Log& log) : witnesses_(witnesses), log_(log) {
   store.on_write = [this](const std::string& key, const store::Entry* entry) { on_write(key, entry); };
 }
@@ -131,11 +126,6 @@ void Records::on_write(std::string_view key, const store::Entry* entry) {
                rollout->round());
   } else if (key.starts_with(control::keys::kRolloutStep)) {
     on_step(name, entry ? decode<cluster::RolloutStepRecord>(*entry) : cluster::RolloutStepRecord{});
-  } else if (entry && key.starts_with(control::keys::kJournal)) {
-    const auto written = decode<journal::Entry>(*entry);
-    witnesses_.tell(&Witness::on_journal, journal_of(key), &written);
-  } else if (!entry && key.starts_with(control::keys::kLength)) {
-    witnesses_.tell(&Witness::on_journal, std::string(key.substr(control::keys::kLength.size())), nullptr);
   } else if (entry && key == control::keys::kQuorum) {
     if (log_.traces()) log_.trace("store", "quorum {}", decode<cluster::QuorumRecord>(*entry).ShortDebugString());
   } else if (entry && key == control::keys::kCluster) {

@@ -17,9 +17,6 @@ inline bool is_finished(const v1::Migration& migration) {
          migration.state() == v1::Migration::FAILED;
 }
 
-// The name of the journal that holds the entry with that key.
-std::string journal_of(std::string_view key);
-
 class Records {
  public:
   Records(MemoryStore& store, const Witnesses& witnesses, Log& log);

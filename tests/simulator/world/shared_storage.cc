@@ -1,18 +1,22 @@
-// Carries each call to the files, and its answer back to the agent's thread.
+// Carries each call to the files, and its answer back to its caller's thread.
 #include "tests/simulator/world/shared_storage.h"
 
 namespace baton::simulator {
 
-void SharedStorage::schedule(Operation operation, Done done) {
+void SharedStorage::call_for_vm(journal::Call call, Executor& vms, Done done) {
+  carry([&files = files_, call = std::move(call)] { return journal::carry_out(call, files); }, vms, std::move(done));
+}
+
+void SharedStorage::carry(Operation operation, Executor& caller, Done done) {
   const Time arrives = server_.now() + random_.up_to(weather.latency);
-  server_.at(arrives, [this, operation = std::move(operation), done = std::move(done)] {
+  server_.at(arrives, [this, &caller, operation = std::move(operation), done = std::move(done)] {
     storage::Result result{.error = "the connection was lost"};
     if (!random_.chance(weather.unknown)) {
       result = operation();
     } else if (random_.chance(0.7)) {
       server_.at(server_.now() + random_.spread(1us, 5s), operation);
     }
-    agent_.at(server_.now() + random_.up_to(weather.latency), [done, result] { done(result); });
+    caller.at(server_.now() + random_.up_to(weather.latency), [done, result] { done(result); });
   });
 }
 

@@ -1,6 +1,7 @@
 // One host's mount of the storage that all share. It can be slow, hang, and leave outcomes unknown.
 #pragma once
 
+#include "simulation/journal/calls.h"
 #include "storage/memory_storage.h"
 #include "tests/simulator/world/executor.h"
 #include "tests/simulator/world/random.h"
@@ -17,16 +18,21 @@ class SharedStorage final : public storage::MemoryStorage {
   };
 
   SharedStorage(Files& files, model::EventQueue& queue, Executor& agent, uint64_t seed)
-      : MemoryStorage(files), server_(queue), agent_(agent), random_(seed) {}
+      : MemoryStorage(files), files_(files), server_(queue), agent_(agent), random_(seed) {}
 
   // While it is held, calls hang. They take effect afterwards, even if their host has lost power meanwhile.
   Executor& server() { return server_; }
 
+  // A call by a VM's process, which is answered on that executor.
+  void call_for_vm(journal::Call call, Executor& vms, Done done);
+
   Weather weather;
 
  private:
-  void schedule(Operation operation, Done done) override;
+  void schedule(Operation operation, Done done) override { carry(std::move(operation), agent_, std::move(done)); }
+  void carry(Operation operation, Executor& caller, Done done);
 
+  Files& files_;
   Executor server_;
   Executor& agent_;
   Random random_;

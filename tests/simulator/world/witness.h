@@ -50,8 +50,6 @@ class Witness {
   virtual void on_cordons_changed() {}
   virtual void on_rollout_step(const std::string& /*host*/, const cluster::RolloutStepRecord& /*before*/,
                                const cluster::RolloutStepRecord& /*after*/) {}
-  // With no entry, the whole journal is erased.
-  virtual void on_journal(const std::string& /*journal*/, const journal::Entry* /*entry*/) {}
   // A controller has begun a generation.
   virtual void on_generation(const cluster::ClusterRecord& /*after*/) {}
 

@@ -132,7 +132,7 @@ TEST_F(FolderStorageTest, WhatItMakesHasTheFoldersPermissions) {
   fs::permissions(root_, fs::perms{0770});
   create("vms/db/1");
   EXPECT_EQ(fs::status(root_ / "vms/db").permissions(), fs::perms{0770});
-  EXPECT_EQ(fs::status(root_ / "vms/db/1").permissions(), fs::perms{0640});
+  EXPECT_EQ(fs::status(root_ / "vms/db/1").permissions(), fs::perms{0660});
 }
 
 TEST_F(FolderStorageTest, AnswersNothingOnceDestroyed) {

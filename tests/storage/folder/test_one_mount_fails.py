@@ -5,10 +5,11 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.cluster import SMALL, eventually
-from support.store import mounted
+from support.cluster import PATIENCE_S, SMALL, eventually
+from support.store import logged, mounted
 
 # Well over the 20 s for which a host waits for its storage.
 SOON_S = 40
@@ -128,9 +129,24 @@ def test_a_drain_of_that_host_says_why_it_waits_and_ends_once_the_mount_is_mende
         cluster.run("drain", "host-1", "--no-wait")
         await_reason(cluster)
         cluster.run("host", "safe-to-reboot", "host-1", status=1)
-        assert cluster.ask_guest("host-1", "db", "write 3 333") == "ok"
+        assert '"running"' in cluster.ask_guest("host-1", "db", "stat")
+        assert cluster.ask_guest("host-1", "db", "write 3 333", within_s=1) is None
     assert_db_works_on(cluster, "host-0")
+    assert cluster.read("db", 3) == 333
     cluster.run("host", "safe-to-reboot", "host-1", "--wait", "1m")
+
+
+@any_fault
+def test_a_guest_whose_writes_wait_says_so_until_they_are_confirmed(cluster, fail_mount, fault):
+    create(cluster, "db", "host-1")
+    is_shown = lambda: "writes wait for the storage" in cluster.json("vm", "show", "db")["waiting_for"]
+    with ThreadPoolExecutor() as pool:
+        with fail_mount(fault):
+            write = pool.submit(cluster.ask_guest, "host-1", "db", "write 3 333", PATIENCE_S)
+            eventually(is_shown, "the warning", SOON_S)
+            assert logged(cluster, "host-1", "guest_storage_lost") and not write.done()
+        assert write.result() == "ok"
+    eventually(lambda: not is_shown(), "the warning to go", SOON_S)
 
 
 @any_fault

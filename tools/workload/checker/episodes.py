@@ -71,10 +71,16 @@ class Pause:
     run: dict | None = None
     # The faults of its migration's own hosts or links that excuse it.
     own_faults: list = field(default_factory=list)
+    # The part of it in which a real guest's storage hung.
+    without_disk_ms: float = 0
 
     @property
     def ms(self):
         return (self.run["t_all"] - self.stop["t"]) * 1000
+
+    def overlap_ms(self, fault: Fault) -> float:
+        end = self.run["t_all"] if self.run else math.inf
+        return max(min(end, fault.ended) - max(self.stop["t"], fault.began), 0) * 1000
 
     def felt(self, fault, clock_error_s):
         end = self.run["t_all"] if self.run else math.inf
@@ -137,7 +143,7 @@ class Migration:
 
     @property
     def guest_lost_ms(self):
-        return self.throttled_ms + sum(pause.ms for pause in self.pauses if pause.run)
+        return self.throttled_ms + sum(pause.ms - pause.without_disk_ms for pause in self.pauses if pause.run)
 
 
 @dataclass

@@ -3,7 +3,7 @@
 import collections
 
 from .. import schema
-from . import floor, tenants
+from . import floor, rollouts, tenants
 from .figures import percentile
 
 _MOST_GUEST_LOST_MS = 1000
@@ -105,6 +105,8 @@ def guests_lose_little(timeline):
 
 
 def tenants_keep_their_share(timeline):
-    kept = tenants.goodput_kept(timeline.events["tenants"], floor.scored_drains(timeline))
+    kept = tenants.goodput_kept(
+        timeline.events["tenants"], [*floor.scored_drains(timeline), *rollouts.finished(timeline)]
+    )
     if kept is not None and kept < schema.LEAST_TENANTS_KEPT:
         yield f"tenants kept {kept:.3f} of their goodput, under {schema.LEAST_TENANTS_KEPT}"

@@ -29,7 +29,9 @@ def compute(timeline):
         "time_left_error": _rounded(forecasts.worst_error(timeline)),
         "time_left_given": _rounded(forecasts.share_given(timeline)),
         "bottleneck": forecasts.usual_bottleneck(timeline),
-        "tenants_kept": _rounded(tenants.goodput_kept(timeline.events["tenants"], drains)),
+        "tenants_kept": _rounded(
+            tenants.goodput_kept(timeline.events["tenants"], [*drains, *rollouts.finished(timeline)])
+        ),
         "attempts_lost": _attempts_lost(timeline),
         "restart_s": _spread(fencing.restarts_s(timeline)),
         "powered_off": fencing.powered_off(timeline),

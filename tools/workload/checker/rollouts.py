@@ -23,7 +23,7 @@ class _Rollout:
         self.action = timeline.workload.actions[event["action"]]
         self.hosts = set(event["hosts"])
         self.asked: float = event["t"]
-        self.over: float = next((each["t"] for each in its("rollout_over")), math.inf)
+        self.ended: float = next((each["t"] for each in its("rollout_over")), math.inf)
         self.maintains = its("maintain")
         self.maintained_at = {each["host"]: each["t"] for each in its("maintained")}
         self.left_out = its("left_out")
@@ -33,7 +33,7 @@ class _Rollout:
         self.migrations = [
             each
             for each in timeline.reported
-            if self.asked <= each.started <= self.over
+            if self.asked <= each.started <= self.ended
             and each.name not in asked_for
             and _drain_of(each) not in timeline.drains
         ]
@@ -63,6 +63,10 @@ def _drain_of(migration: Migration) -> str:
 
 def _rollouts(timeline: Timeline) -> list[_Rollout]:
     return [_Rollout(timeline, event) for event in timeline.events["rollout"]]
+
+
+def finished(timeline: Timeline) -> list[_Rollout]:
+    return [rollout for rollout in _rollouts(timeline) if rollout.ended < math.inf]
 
 
 def ready_hosts_are_empty(timeline: Timeline) -> Iterator[str]:
@@ -97,7 +101,7 @@ def every_host_is_maintained_once(timeline: Timeline) -> Iterator[str]:
             if not _may_be_left_out(timeline, event):
                 yield f"{rollout.name} could not empty {event['host']}: {event['reason']}"
         missed = rollout.hosts - times.keys() - {event["host"] for event in rollout.left_out}
-        if missed and rollout.over < math.inf:
+        if missed and rollout.ended < math.inf:
             yield f"{rollout.name} ended with {len(missed)} hosts not maintained, such as {min(missed)}"
 
 
@@ -111,7 +115,7 @@ def _may_be_left_out(timeline: Timeline, event: dict[str, Any]) -> bool:
 
 def figures(timeline: Timeline) -> dict[str, float | None]:
     """Of the rollout that was furthest from its floor."""
-    scores = [_score(timeline, rollout) for rollout in _rollouts(timeline) if rollout.over < math.inf]
+    scores = [_score(timeline, rollout) for rollout in finished(timeline)]
     nothing = dict.fromkeys(("rollout_s", "rollout_floor_s", "rollout_over_floor", "moves_per_vm"))
     worst = max(scores, key=lambda score: score["rollout_over_floor"] or 0, default=nothing)
     return {name: None if value is None else round(value, 4) for name, value in worst.items()}
@@ -122,7 +126,7 @@ def _score(timeline: Timeline, rollout: _Rollout) -> dict[str, float | None]:
     for vm in rollout.vms:
         link = bytes_per_s(timeline.plan.hosts[timeline.host_of(vm, rollout.asked)].group.link_mbit) or math.inf
         busy_s += timeline.nonzero_bytes(vm, rollout.asked) / link
-    took_s, floor_s = rollout.over - rollout.asked, busy_s / rollout.action.max_out
+    took_s, floor_s = rollout.ended - rollout.asked, busy_s / rollout.action.max_out
     moves = sum(each.completed for each in rollout.migrations)
     return {
         "rollout_s": took_s,

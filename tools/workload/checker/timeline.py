@@ -39,6 +39,7 @@ class Timeline:
         self.ran_to_its_end = bool(self.events["end"])
         self.faults = list(self._faults.values())
         self._excusing_faults = [fault for fault in self.faults if fault.kind != "clock_step"]
+        self._storage_hangs = [each for each in self.faults if each.kind == "pause" and schema.STORAGE in each.hosts]
         self.migrations = [migration for migration in self._migrations.values() if migration.vm]
         self.reported = [migration for migration in self.migrations if migration.report]
         for migration in self.migrations:
@@ -89,10 +90,12 @@ class Timeline:
             return math.inf
         over = drain.over["t"] + self.clock_error_s
         host = self.host_of(vm, over)
+        if host not in drain.hosts:
+            return over
         fenced = any(each.kind == "destroy" and host in each.hosts and each.healed <= over for each in self.faults)
         # The runner sees a fence of the service's only a moment later.
         fenced |= bool(self.workload.fence_after_s) and any(each["host"] == host for each in self.events["fenced"])
-        if host in drain.hosts and (fenced or (vm.hollow and self._was_moving(vm, over))):
+        if fenced or (vm.hollow and self._was_moving(vm, over)):
             return next((arrival.t for arrival in self.arrivals[vm.name] if arrival.t > over), over)
         return over
 
@@ -126,8 +129,11 @@ class Timeline:
         started, ended = migration.started - self.clock_error_s, migration.ended + self.clock_error_s
         own = [each for each in self._excusing_faults if any(each.hits(migration.vm.name, *pair) for pair in pairs)]
         migration.own_faults = [fault for fault in own if fault.overlaps(started, ended)]
+        # QEMU flushes a real guest's disk on the source, and takes it on the destination, within the pause.
+        hangs = [each for each in self._storage_hangs if migration.vm.is_real_guest]
         for pause in migration.pauses:
-            pause.own_faults = [fault for fault in own if pause.felt(fault, self.clock_error_s)]
+            pause.own_faults = [fault for fault in own + hangs if pause.felt(fault, self.clock_error_s)]
+            pause.without_disk_ms = sum(map(pause.overlap_ms, hangs))
 
     def _on_fault(self, event):
         self._faults[event["id"]] = Fault(event["kind"], set(event["hosts"]), event.get("vm"), event["t"])

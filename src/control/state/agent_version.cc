@@ -1,5 +1,5 @@
 // Compares major and minor versions. A patch release changes no message.
-#include "control/requests/agent_version.h"
+#include "control/state/agent_version.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -22,6 +22,10 @@ Release release_of(const std::string& version) {
 }
 
 }  // namespace
+
+bool keeps_journals_on_storage(const v1::HostSpec& host) {
+  return release_of(host.version()) >= Release{0, 3};
+}
 
 absl::Status check_agent_version(const cluster::Hello& hello, const std::string& own) {
   const v1::HostSpec& spec = hello.spec();

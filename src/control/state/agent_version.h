@@ -10,4 +10,7 @@ namespace baton::control {
 // `own` is the controller's version, such as "0.2.0". A refusal is FAILED_PRECONDITION, and says what to upgrade.
 absl::Status check_agent_version(const cluster::Hello& hello, const std::string& own);
 
+// Its simulated guests do, from version 0.3.
+bool keeps_journals_on_storage(const v1::HostSpec& host);
+
 }  // namespace baton::control
