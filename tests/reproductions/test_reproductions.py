@@ -9,8 +9,10 @@ import sys
 from pathlib import Path
 
 import pytest
+from workload import REPOSITORY
 
 from support.cluster import PROGRAMS
+from support.real_guests import obstacle
 
 HERE = Path(__file__).parent
 SCRIPTS = sorted(HERE.glob("*/*-*.py"))
@@ -25,7 +27,10 @@ class BugShows(AssertionError):
 
 
 def run(script, *flags):
-    environment = os.environ | {"PATH": f"{PROGRAMS.resolve()}:{os.environ['PATH']}", "PYTHONPATH": str(HERE)}
+    imports = f"{HERE}:{REPOSITORY / 'tests'}:{REPOSITORY / 'tools'}"
+    environment = os.environ | {"PATH": f"{PROGRAMS.resolve()}:{os.environ['PATH']}", "PYTHONPATH": imports}
+    if "rig.qemu_guests" in script.read_text() and obstacle():
+        pytest.skip(obstacle())
     with subprocess.Popen([sys.executable, script, *flags], env=environment, stdin=subprocess.DEVNULL) as process:
         try:
             process.wait(300)
