@@ -76,7 +76,7 @@ class Database {
  public:
   using Visit = std::function<void(std::string_view key, std::string_view value)>;
 
-  explicit Database(const std::filesystem::path& path)
+  explicit Database(const std::filesystem::path& path, std::string_view open_snapshot = {})
       : path_(path), file_(::open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
     if (!file_) throw_system_error("cannot read " + path_.string());
     // Like bbolt, this takes the later of the headers that are whole.
@@ -84,6 +84,9 @@ class Database {
     const std::optional<FileHeader> second = header_at(first ? first->page_size : ::getpagesize());
     require(first || second, "it has no header");
     header_ = !second || (first && first->transaction > second->transaction) ? *first : *second;
+    if (open_snapshot.empty()) return;
+    const std::optional<FileHeader> then = header_in(open_snapshot);
+    if (then && then->transaction < header_.transaction) header_ = *then;
   }
 
   void visit_bucket(std::string_view name, const Visit& visit) {
@@ -143,7 +146,11 @@ class Database {
   }
 
   std::optional<FileHeader> header_at(uint64_t offset) const {
-    const std::string bytes = read(offset + sizeof(PageHeader), sizeof(FileHeader));
+    return header_in(read(offset, sizeof(PageHeader) + sizeof(FileHeader)));
+  }
+
+  std::optional<FileHeader> header_in(std::string_view page) const {
+    const std::string_view bytes = part_of(page, sizeof(PageHeader), sizeof(FileHeader));
     const auto header = take<FileHeader>(bytes, 0);
     if (header.checksum != fnv1a(part_of(bytes, 0, offsetof(FileHeader, checksum)))) return std::nullopt;
     return header;
@@ -261,8 +268,9 @@ Bookkeeping read_bookkeeping(Database& database) {
 }  // namespace
 
 Bookkeeping read_database(const std::filesystem::path& file,
-                          const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write, KeyCount counted) {
-  Database database{file};
+                          const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write, KeyCount counted,
+                          std::string_view open_snapshot) {
+  Database database{file, open_snapshot};
   Bookkeeping noted = read_bookkeeping(database);
   // Hashes of the keys that exist. An erasure has no checksum, but etcd records one only for such a key.
   absl::flat_hash_set<size_t> present;

@@ -34,9 +34,12 @@ struct KeyCount {
 // Passes on each write that the file still holds, oldest first. An erasure too has its `mod_revision`.
 // Throws std::runtime_error, which says what it found, if the file cannot be read or is damaged. It must have
 // the keys that were `counted`, if it can be read at that revision.
+//
+// A running etcd writes over any page that no open snapshot of its needs. Given the first bytes of such a snapshot,
+// this reads the file as it was then.
 Bookkeeping read_database(const std::filesystem::path& file,
                           const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write,
-                          KeyCount counted = {});
+                          KeyCount counted = {}, std::string_view open_snapshot = {});
 
 // Has a file that no etcd is using claim no entry after `index`. False if it claims an earlier one, or cannot be read.
 // Throws std::system_error if it cannot be written.

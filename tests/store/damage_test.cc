@@ -66,6 +66,50 @@ void flip(const fs::path& database, const std::string& text, size_t offset) {
   std::fstream{database, std::ios::in | std::ios::out | std::ios::binary} << contents;
 }
 
+TEST(LiveDatabase, IsReadAsOfAnOpenSnapshotWhileEtcdReusesLaterPages) {
+  Cluster cluster{1, /*history=*/1h};
+  Client client{cluster.options()};
+  // More than the connection's buffers take.
+  client.fill(40'000, std::string(1000, 'v'));
+  // Only pages that have been free before are reused so soon.
+  client.fill(5000);
+  const auto revision = static_cast<int64_t>(client.commit({}).revision);
+  etcdserverpb::CompactionRequest compaction;
+  compaction.set_revision(revision);
+  compaction.set_physical(true);
+  etcdserverpb::CompactionResponse compacted;
+  grpc::ClientContext compacting;
+  ASSERT_TRUE(etcdserverpb::KV::Stub{cluster.connect(0)}.Compact(&compacting, compaction, &compacted).ok());
+  etcdserverpb::Maintenance::Stub etcd{cluster.connect(0)};
+  // Each snapshot first has etcd write to its file.
+  const auto with_snapshot = [&](const std::function<void(std::string_view)>& use) {
+    grpc::ClientContext context;
+    const auto stream = etcd.Snapshot(&context, {});
+    etcdserverpb::SnapshotResponse first;
+    ASSERT_TRUE(stream->Read(&first));
+    use(first.blob());
+    context.TryCancel();
+    stream->Finish();
+  };
+  const auto write_often = [&] {
+    for (int round = 0; round < 10; ++round) {
+      client.fill(1000);
+      with_snapshot([](std::string_view) {});
+    }
+  };
+
+  client.fill(1000);
+  int64_t newest = 0;
+  with_snapshot([&](std::string_view first_bytes) {
+    write_often();
+    const auto on_write = [&](const mvccpb::KeyValue& pair, bool /*erased*/) {
+      if (std::exchange(newest, pair.mod_revision()) == 0) write_often();
+    };
+    EXPECT_NO_THROW(read_database(database_of(cluster, 0), on_write, {}, first_bytes));
+  });
+  EXPECT_EQ(newest, revision + 1);
+}
+
 class DamageTest : public ::testing::Test {
  protected:
   void SetUp() override {

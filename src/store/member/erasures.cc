@@ -70,7 +70,8 @@ Erasures::Erasures(const std::filesystem::path& copy) : file_(copy / kFileName),
 }
 
 store::Bookkeeping Erasures::read(const std::filesystem::path& database,
-                                  const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write) {
+                                  const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write,
+                                  std::string_view open_snapshot) {
   int64_t changed = 0;
   const auto note = [&](mvccpb::KeyValue& pair, bool erased) {
     newest_ = pair.mod_revision();
@@ -80,7 +81,7 @@ store::Bookkeeping Erasures::read(const std::filesystem::path& database,
     }
     on_write(pair, erased);
   };
-  store::Bookkeeping noted = store::read_database(database, note, counted_);
+  store::Bookkeeping noted = store::read_database(database, note, counted_, open_snapshot);
   // A leader's snapshot may still have erasures that this member had compacted away.
   if (changed > noted.compacting_to) {
     throw std::runtime_error(

@@ -25,7 +25,8 @@ class Erasures {
   // As store::read_database, but also throws if an erasure has changed since the file was saved,
   // or if the last count of its keys does not hold.
   store::Bookkeeping read(const std::filesystem::path& database,
-                          const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write);
+                          const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write,
+                          std::string_view open_snapshot = {});
 
   // Replaces the file with what was read. `committed` is an entry that etcd had committed after that, or 0. Throws
   // std::runtime_error.

@@ -1,4 +1,4 @@
-// What a member should do next, given what the others report. No I/O. docs/store.md says why these rules are safe.
+// What a member should do next, given what the others report. No I/O. README.md says why these rules are safe.
 #pragma once
 
 #include <optional>
