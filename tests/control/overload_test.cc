@@ -86,6 +86,17 @@ TEST_F(OverloadTest, AControllerThatStaysLateLeavesItsRacksAndThePlanningToAnoth
   EXPECT_GT(late.controller.stats().sessions, 0);
 }
 
+TEST_F(OverloadTest, AControllerWhoseMirrorStandsStillTakesNobodyForDead) {
+  const Node& first = planner();
+  Node& late = other_than(planner());
+  late.store->set_lag(20s);
+  for (int second = 0; second < 8; ++second) {
+    wait(1s);
+    ASSERT_TRUE(first.controller.stats().planner) << "after " << second << " s";
+    ASSERT_EQ(late.controller.stats().live_controllers, 2);
+  }
+}
+
 TEST_F(OverloadTest, AmongHundredsOfMigrationsOnlyThePlannerIsSentEveryReportOfProgress) {
   start_controller();
   add_host("source", {.rack = "big", .slots = 600});

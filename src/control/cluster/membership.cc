@@ -130,6 +130,7 @@ void Membership::on_member(const Member& member) {
     Colleague& colleague = colleagues_[member.name];
     colleague.address = member.record.address();
     colleague.beats_missed = 0;
+    colleague.overdue_at = 0;
     colleague.has_beaten = context_.fleet.ready();
   }
   review_.ring_soon();
@@ -147,7 +148,11 @@ void Membership::check_name(const cluster::MemberRecord& record) {
 void Membership::on_caught_up() {
   if (live_.empty()) beat_.ring_soon();
   const bool elected = term_ != 0 && context_.fleet.planner().revision == term_;
-  if (live_.empty() || elected != planning_) review_.ring_soon();
+  const auto has_died = [this](const auto& entry) {
+    const Colleague& colleague = entry.second;
+    return colleague.live && colleague.overdue_at != 0 && colleague.overdue_at <= context_.fleet.caught_up();
+  };
+  if (live_.empty() || elected != planning_ || std::ranges::any_of(colleagues_, has_died)) review_.ring_soon();
 }
 
 void Membership::beat() {
@@ -199,12 +204,16 @@ void Membership::review() {
   const Fleet& fleet = context_.fleet;
   if (!fleet.ready()) return;
   std::erase_if(colleagues_, [&](const auto& entry) { return !fleet.members().contains(entry.first); });
+  const Member* own = find(fleet.members(), context_.options.name);
   std::vector<std::string> live{context_.options.name};
   for (auto& [name, colleague] : colleagues_) {
     const Member& member = fleet.members().at(name);
     const bool silent = colleague.heard < context_.now() - kDeadAndSilentAfterBeats * kBeat;
     const uint32_t allowed = silent ? kDeadAndSilentAfterBeats : kDeadAfterBeats;
-    colleague.live = colleague.beats_missed <= allowed;
+    const bool overdue = colleague.beats_missed > allowed;
+    if (!overdue || colleague.overdue_at == 0) colleague.overdue_at = overdue && own ? own->revision : 0;
+    // The store's answers bring our beats, but only the watch brings the others'.
+    colleague.live = !overdue || fleet.caught_up() < colleague.overdue_at;
     if (colleague.live) live.push_back(name);
     if (planning_ && colleague.beats_missed > kForgottenAfterBeats) {
       const std::string key = keys::kMember + name;

@@ -18,6 +18,8 @@ class Membership : public Fleet::Listener {
     std::string address;
     bool live = false;
     uint32_t beats_missed = 0;
+    // That of our own beat by which it had missed too many. 0 if it has not.
+    Revision overdue_at = 0;
     // It has written its record since we read the store, which may hold that of one that is long dead.
     bool has_beaten = false;
     // From its latest gossip.
