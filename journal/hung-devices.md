@@ -33,6 +33,18 @@ the VM's process takes, so a host that is paused for a minute does not find all 
 A hung device on the source ends the migration at once, since another destination would not help. Such failures are
 quick, and the drain's usual five tries would be spent in 2 s of backoff. So `device` gets twenty.
 
+## Spinning, or blocked in the kernel
+
+A device that spins is always at work, so it had the full 30 s. But a starved one uses no processor time. So a device is also hung once it has
+computed for 1.5 s beyond what its reply could need: 150 ms, and its writes at 100 MB/s, and its whole state at that rate if it was told to regrow or shrink. Only the answering thread's
+time outside the kernel counts, and at most 100 ms a sample, since a stolen processor may charge its whole absence to the thread. In
+`spinning-device-stops-the-guest`, the migration now fails with `device` after 2.5 s.
+
+**An uninterruptible sleep keeps its 30 s,** because starvation causes it too. A sound process with two threads that collapse pages, as a device's do, was run at
+nice 19 on one core with eight spinners. Within four minutes it once stayed in that state for 2.4 s while using no processor time, presumably behind a lock whose holder
+was starved. Nothing bounds that, and the process's own statistics do not show whom it waits for. The kernel's pressure figures were turned down on paper: they average over processors, so
+one starved core hardly shows. The guest does not wait meanwhile; only the report is late.
+
 ## The channel
 
 The process now hears no caller while an agent is connected, and afterwards only one that says `attach`. We did not let a

@@ -7,7 +7,7 @@ loop, a guest lost 4.4 s in 5.
 
 **Fix.** The processor time that the device uses tells them apart. Once one reply has used 150 ms of it, and what the guest's writes
 would need at 100 MB/s, the guest goes on without the device, in precopy and at the end of a pause. It also does if two looks in a
-row find the device in an uninterruptible sleep. Either is still called hung only after 30 s.
+row find the device in an uninterruptible sleep. [When either is called hung](../hung-devices.md#spinning-or-blocked-in-the-kernel) is a separate rule.
 
 **Tests.** The script of this name, and two of `HangDetector`. The end of a pause and the sleep have no test on real processes.
 

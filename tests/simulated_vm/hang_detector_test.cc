@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <atomic>
+
 #include "hypervisor/device_limits.h"
 
 namespace baton::sim {
@@ -52,6 +54,47 @@ TEST(HangDetector, ADeviceThatSpinsOrStaysBlockedIsStuck) {
 TEST(HangDetector, ADeviceThatLacksAProcessorOrHasMuchToWriteIsNotStuck) {
   EXPECT_FALSE(is_stuck(256_KiB, 0.05));
   EXPECT_FALSE(is_stuck(1_GiB, 1));
+}
+
+// As time_to_hang, for a device that computes with that share of a processor.
+Duration time_to_hang_computing(double share, Bytes writes = {}, Bytes rewritten = {}) {
+  HangDetector detector(Time{}, writes);
+  detector.allow_rewriting(rewritten);
+  Time now;
+  while (!detector.hung()) {
+    now = detector.next_sample();
+    detector.on_sample(now, /*at_work=*/true, {.user_time = 1h + scaled(now - Time{}, share)});
+  }
+  return now - Time{};
+}
+
+TEST(HangDetector, ADeviceThatSpinsIsHungAlmostAsSoonAsOneThatHasStopped) {
+  EXPECT_GT(time_to_hang_computing(1), hypervisor::kDeviceHungAfter);
+  EXPECT_LT(time_to_hang_computing(1), 2s);
+}
+
+TEST(HangDetector, OnlyComputingBeyondWhatTheWorkNeedsCountsAsSpinning) {
+  EXPECT_EQ(time_to_hang_computing(0.01), HangDetector::kLongestWork);
+  EXPECT_GT(time_to_hang_computing(1, /*writes=*/1_GiB), 10s);
+  EXPECT_GT(time_to_hang_computing(1, {}, /*rewritten=*/1_GiB), 10s);
+}
+
+TEST(HangDetector, TimeThatAStolenProcessorChargedToTheDeviceIsNoSpinning) {
+  HangDetector detector(Time{});
+  detector.on_sample(detector.next_sample(), /*at_work=*/true, {.user_time = 1s});
+  detector.on_sample(detector.next_sample(), /*at_work=*/true, {.user_time = 20s});
+  EXPECT_FALSE(detector.hung());
+}
+
+TEST(HangDetector, TheKernelShowsTheTimeThatAProcessHasComputed) {
+  const Activity before = activity_of(::getpid());
+  Activity after = before;
+  while (after.cpu_time - before.cpu_time < 300ms) {
+    for (std::atomic<int> turns = 0; turns < 1'000'000;) ++turns;
+    after = activity_of(::getpid());
+  }
+  EXPECT_GT(after.user_time - before.user_time, 50ms);
+  EXPECT_LT(after.user_time - before.user_time, after.cpu_time - before.cpu_time + 100ms);
 }
 
 TEST(HangDetector, ARunningProcessIsAtWork) {

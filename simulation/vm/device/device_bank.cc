@@ -45,6 +45,7 @@ DeviceBank::DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState
     Port& port = ports_[number];
     DeviceState& device = state.devices()[number];
     port.write_rate = device.write_rate();
+    port.state_size = device.file().size();
     if (spec.behaviour().packed()) {
       port.packed = std::make_unique<Device>(identity, number, *group, device, state.shared());
     } else {
@@ -129,6 +130,7 @@ void DeviceBank::on_wake(const hypervisor::Poller& poller) {
     }
     accept_due_replies(port);
     if (port.detector && woke >= port.detector->next_sample()) {
+      if (is_changing(device)) port.detector->allow_rewriting(port.state_size);
       port.detector->on_sample(woke, is_at_work(port.pid), activity_of(port.pid));
     }
   }

@@ -59,6 +59,7 @@ class DeviceBank {
     pid_t pid = 0;
 
     Rate write_rate;
+    Bytes state_size;
     // Of its latest request; and the last that it is known to have reached.
     uint64_t step = 0;
     uint64_t step_reached = 0;

@@ -17,6 +17,9 @@ struct Activity {
   bool blocked = false;
   // Since it started.
   Duration cpu_time{};
+  // The part of that which the thread that answers has spent outside the kernel. In the kernel it may be looking for
+  // memory, or spinning on a lock that a starved thread holds.
+  Duration user_time{};
 };
 Activity activity_of(pid_t pid);
 
@@ -24,11 +27,15 @@ Activity activity_of(pid_t pid);
 // process could not run, on a host that was starved or paused, is not held against the device.
 class HangDetector {
  public:
-  // A device that is at work may be slow only because its host is busy, so it gets far longer.
+  // A device that waits for a processor or for the kernel may be slow only because its host is busy, so it gets far
+  // longer (journal/hung-devices.md).
   static constexpr Duration kLongestWork = 30s;
 
   // `writes` is how much the guest has given the device to write.
   explicit HangDetector(Time asked_at, Bytes writes = {});
+
+  // The reply may also have to wait until the device has rewritten this much of its state.
+  void allow_rewriting(Bytes state);
 
   bool hung() const;
   // The latest sample found it doing nothing. It may yet wake, but waiting for it is of no use.
@@ -51,6 +58,10 @@ class HangDetector {
   Duration cpu_allowed_;
   Duration cpu_used_{};
   std::optional<Duration> cpu_at_first_sample_;
+  Duration cpu_for_rewriting_{};
+  // Of Activity::user_time.
+  Duration computed_{};
+  std::optional<Duration> last_user_time_;
 };
 
 }  // namespace baton::sim
