@@ -1,4 +1,4 @@
-# Open: under a rack's cap, other hosts' small VMs hold up an easy VM
+# Under a rack's cap, other hosts' small VMs held up an easy VM
 
 **How it shows.** In the simulator's seed 913001103, at b231a76, an easy VM is unfinished after 7.5 s with no fault. It sends nothing for over 8 s, and then
 nearly all of its 2 MB in one second. Its host is kept quiet for under 0.1 s of that time, and gives way to only a few short reservations.
@@ -13,5 +13,9 @@ Four such hosts make a move of 3.4 s take 16.
 The VM is late, or fails at a short deadline and runs on. Nothing is lost.
 
 **Test.** `Starvation.AVmUnderARacksCapIsNotHeldUpByOtherHostsSmallVms` has both cases. They pass now that a host which has sent nothing for a second
-keeps only a quarter of a part. Beside four such hosts the move takes 5.4 s, and beside twelve 5.9. The first way is still open: beside the test's eight hosts that
-send the same state again and again it takes 9.0 s of the 10 allowed, but beside nine 10.4, and beside twelve 17, which is the case that is expected to fail. The seed was not replayed.
+keeps only a quarter of a part. Beside four such hosts the move takes 5.4 s, and beside twelve 5.9. Beside eight hosts that
+send the same state again and again it took 9.0 s of the 10 allowed, beside nine 10.4, and beside twelve 17.
+
+**Fix for those.** Such attempts already go last on their own host. A capped host that has no others now reports itself as idle, and so keeps a quarter of a part and whatever the
+others leave. Beside twelve, the move takes 9.7 s with this change alone, and 9.4 with [a faster-growing window](../the-tail-of-a-drain.md). Under so small a cap an attempt took 6 s to show that it floods, and one seed in six
+failed. For this purpose twice its initial state is now enough, and twelve of twelve pass. The cost is that such a VM, if it could have converged, does so later. The seed was not replayed.

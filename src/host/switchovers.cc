@@ -8,7 +8,9 @@ namespace baton::host {
 void Switchovers::follow(Time now, const VmName& vm, std::optional<LinkId> link,
                          const migration::Destination& destination, bool may_have_turn) {
   const auto wish = destination.turn_wish();
-  arrivals_[vm] = {link, !wish && !destination.in_pause()};
+  Arrival& arrival = arrivals_[vm];
+  const bool joins_a_pause = std::exchange(arrival.link, link) != link && !needs_.empty();
+  arrival.in_precopy = !wish && !destination.in_pause();
   if (wish && may_have_turn) {
     turns_.wish(vm, wish->number, wish->transfer, wish->budget, wish->stop_time);
   } else {
@@ -16,7 +18,7 @@ void Switchovers::follow(Time now, const VmName& vm, std::optional<LinkId> link,
   }
   const std::optional<Time> until = destination.quiet_until();
   if (until) needs_[vm] = {link.value_or(LinkId{}), *until, destination.awaits_quiet()};
-  if (until || needs_.erase(vm) > 0) tell_sources(now);
+  if (until || needs_.erase(vm) > 0 || joins_a_pause) tell_sources(now);
 }
 
 void Switchovers::remove(Time now, const VmName& vm) {
@@ -31,8 +33,16 @@ void Switchovers::on_quieted(LinkId link, const peer::Quieted& quieted) {
 }
 
 std::vector<VmName> Switchovers::grant(Time now) {
-  share_.advance(now, holds_up_precopy());
-  return share_.resting() ? std::vector<VmName>{} : turns_.grant(now);
+  bool silencing = false;
+  bool rest_is_of_use = false;
+  for (auto& [vm, arrival] : arrivals_) {
+    const bool is_silenced = is_held_up(arrival);
+    silencing |= is_silenced;
+    arrival.was_silenced |= is_silenced;
+    rest_is_of_use |= arrival.was_silenced && arrival.in_precopy;
+  }
+  share_.advance(now, silencing);
+  return share_.resting() && rest_is_of_use ? std::vector<VmName>{} : turns_.grant(now);
 }
 
 std::vector<VmName> Switchovers::cleared(Time now) const {
@@ -81,13 +91,9 @@ bool Switchovers::is_quiet(Time now, LinkId id) const {
          *hold.chunks_before <= std::reduce(link->chunks_received.begin(), link->chunks_received.end());
 }
 
-bool Switchovers::holds_up_precopy() const {
-  return std::ranges::any_of(needs_, [this](const auto& need) {
-    return std::ranges::any_of(arrivals_, [&](const auto& entry) {
-      const Arrival& other = entry.second;
-      return other.in_precopy && other.link && other.link != need.second.link;
-    });
-  });
+bool Switchovers::is_held_up(const Arrival& arrival) const {
+  const auto is_of_another_link = [&](const auto& need) { return need.second.link != arrival.link; };
+  return arrival.in_precopy && arrival.link && std::ranges::any_of(needs_, is_of_another_link);
 }
 
 }  // namespace baton::host

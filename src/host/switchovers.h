@@ -38,6 +38,8 @@ class Switchovers {
     std::optional<LinkId> link;
     // It neither has a turn nor waits for one.
     bool in_precopy = false;
+    // Another source's pause has held that up at some time.
+    bool was_silenced = false;
   };
   // An arrival that needs the other links to be quiet.
   struct Need {
@@ -58,7 +60,7 @@ class Switchovers {
 
   void tell_sources(Time now);
   bool is_quiet(Time now, LinkId id) const;
-  bool holds_up_precopy() const;
+  bool is_held_up(const Arrival& arrival) const;
 
   transport::Peers& peers_;
   const Links& links_;

@@ -49,23 +49,30 @@ class PauseLoad {
 };
 
 // Pauses that ask for quiet one after another would leave the host's other sources no time to send. So once they have
-// had much of it, no turn is given for a while. In the long run that leaves the others two fifths.
+// had much of it, no turn is given for a while. A rest is twice as long as what is owed.
 class QuietShare {
  public:
   // `silencing`: from now on, a source that may have something to send is kept quiet.
   void advance(Time now, bool silencing) {
     const Duration elapsed = now - std::exchange(counted_to_, now);
-    const Duration change = std::exchange(silencing_, silencing) ? elapsed : -scaled(std::min(elapsed, kMostOwed), 1.5);
+    const Duration change = silencing_ ? cost_of(spell_ + elapsed) - cost_of(spell_) : -elapsed / (resting_ ? 2 : 1);
+    spell_ = std::exchange(silencing_, silencing) && silencing ? spell_ + elapsed : Duration{};
     owed_ = std::clamp(owed_ + change, Duration::zero(), kMostOwed);
     resting_ = owed_ > (resting_ ? Duration::zero() : kMostOwed / 2);
   }
   bool resting() const { return resting_; }
 
  private:
-  static constexpr Duration kMostOwed = 3s;
+  static constexpr Duration kMostOwed = 1s;
+  static constexpr Duration kShortSpell = 300ms;
+
+  // A source loses more than the spell itself, since it must then fill its path again. That matters if spells are
+  // short.
+  static Duration cost_of(Duration spell) { return std::clamp(kShortSpell, spell, 2 * spell); }
 
   Time counted_to_{};
   bool silencing_ = false;
+  Duration spell_{};
   Duration owed_{};
   bool resting_ = false;
 };

@@ -242,7 +242,18 @@ Rate Scheduler::ordinary_rate(const Route& route) const {
   return route.reserved_rate.known() ? std::min(hoped, std::max(route.reserved_rate, path.rate())) : hoped;
 }
 
+// Attempts that go last on their host go last under a cap that hosts share, too. A host with no others asks for
+// nothing, and so gets what an idle host keeps, and what the others leave.
 cluster::Traffic Scheduler::traffic() const {
+  cluster::Traffic traffic = measured_traffic();
+  if (cap_.rate().known() && !entries_.empty() && std::ranges::all_of(entries_, &Entry::yields_a_cap)) {
+    traffic.clear_bytes_per_s();
+    traffic.set_limit(cluster::Traffic::IDLE);
+  }
+  return traffic;
+}
+
+cluster::Traffic Scheduler::measured_traffic() const {
   cluster::Traffic traffic = traffic_.report();
   if (traffic.limit() == cluster::Traffic::NETWORK && has_room_) traffic.set_limit(cluster::Traffic::DESTINATIONS);
   traffic.set_competing(contention_.shares_its_link());
@@ -279,7 +290,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.kept_quiet = entry->held_back && entry->kept_quiet;
   flow.path_failed_a_pause = entry->route->failed_a_pause;
   flow.host_rate = rate();
-  flow.constraint = constraint_of(traffic());
+  flow.constraint = constraint_of(measured_traffic());
   flow.lossy = contention_.lossy();
   for (const auto& [id, route] : routes_) {
     if (!route.path.lagging(now)) flow.own_queue += std::max(link, flow.pause_rate).time_for(route.path.in_flight());
@@ -486,8 +497,7 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
     if (uses_reservation(*entry)) {
       claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kReserved, Scope::kEverything});
     } else if (!paused && outflow.has_work(initial)) {
-      const bool goes_last = outflow.flooding() || demand.urgency == Urgency::kFlooding;
-      claims.push_back({entry.get(), goes_last ? Urgency::kFlooding : Urgency::kInitial, initial});
+      claims.push_back({entry.get(), entry->goes_last() ? Urgency::kFlooding : Urgency::kInitial, initial});
     } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
       claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
     }
@@ -557,7 +567,10 @@ Rate Scheduler::due(Time now, const Claim& claim, size_t routes) const {
   if (now < growing_until_) return {};
   const bool by_share = controller_listens_ && !contention_.behind();
   const Rate of_host = lower(with_room_to_grow(meter_.best()), by_share ? share() : Rate{});
-  return lower({of_host.bytes_per_s / static_cast<double>(routes)}, with_room_to_grow(claim.entry->route->share));
+  // A destination knows only the most that has arrived in an interval, spells of quiet included.
+  const Route& route = *claim.entry->route;
+  const Rate of_destination = route.share.known() ? std::max(route.share, route.path.rate()) : route.share;
+  return lower({of_host.bytes_per_s / static_cast<double>(routes)}, with_room_to_grow(of_destination));
 }
 
 // Sets the path's window and congestion control, and opens the channels that it needs.

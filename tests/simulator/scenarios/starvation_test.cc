@@ -1,5 +1,4 @@
 // An easy VM must soon move, whatever other VMs, tenants and caps do to its link.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulator/scenarios/stage.h"
@@ -226,8 +225,26 @@ TEST(Starvation, AVmIsNotHeldUpByManyShortSpellsOfQuiet) {
     EXPECT_LT(move_beside_short_pauses(/*their_budget=*/2s, seed), 6s);
     beside_tight_pauses = std::max(beside_tight_pauses, move_beside_short_pauses(/*their_budget=*/300ms, seed));
   }
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_tight_pauses, 6s), "beside_tight_pauses");
+  EXPECT_LT(beside_tight_pauses, 6s);
+}
+
+TEST(Quiet, ASourceThatConnectsDuringATightPauseWaitsForItsEnd) {
+  Scenario scenario =
+      with_vms({"memory_bytes: 50000 devices { count: 1 model: 'a1' stop_ms: 700 }", "memory_bytes: 200000"});
+  scenario.vms[1].first_host = host_name(2);
+  scenario.settings.set_pause_budget_ms(1000);
+  Stage stage(scenario, /*seed=*/1);
+  const auto runs_on = [&](size_t vm, size_t host) {
+    const model::Process* process = stage.world.hosts[host].vms().find(vm_name(vm));
+    return process && process->state() == model::Process::State::kRunning;
+  };
+  stage.people.migrate(vm_name(0), host_name(1));
+  stage.world.run_until([&] { return !runs_on(0, 0); }, 5s);
+  stage.people.migrate(vm_name(1), host_name(1));
+  stage.world.run_until([&] { return runs_on(0, 1) || !runs_on(1, 2); }, 5s);
+  EXPECT_TRUE(runs_on(1, 2));
+  stage.run_until_migrations_finish(5s);
+  stage.expect_completed(2);
 }
 
 void cap_the_source(Stage& stage) {
@@ -305,8 +322,7 @@ TEST(Starvation, AVmUnderARacksCapIsNotHeldUpByOtherHostsSmallVms) {
   EXPECT_LT(move_under_a_racks_cap(std::vector(8, resends)), kAllowed);
   EXPECT_LT(move_under_a_racks_cap(std::vector(4, sends_nothing)), kAllowed);
   const Duration beside_resends = move_under_a_racks_cap(std::vector(12, resends));
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_resends, kAllowed), "beside_resends");
+  EXPECT_LT(beside_resends, kAllowed);
 }
 
 // The guest rewrites a hot set that the link carries in 40 ms, and nothing else migrates.
