@@ -79,6 +79,51 @@ TEST_F(ContentionTest, TenantsThatOtherHostsCrowdTooAreLeftHalfOfWhatTheyHad) {
   EXPECT_NEAR(limit_as_share().bytes_per_s, 0.48, 0.03);
 }
 
+TEST_F(ContentionTest, TenantsThatRecoverSlowlyMakeUpWhatTheyLost) {
+  constexpr int kReviews = 40;
+  send(0, 1);
+  double others = 0.05;
+  double sum = 0;
+  for (int review = 0; review < kReviews; ++review) {
+    const double own = lower({0.9}, limit_as_share()).bytes_per_s;
+    others = std::min(others + 0.04, 1 - own);
+    send(own, others);
+    sum += others;
+  }
+  EXPECT_GT(sum / kReviews, 0.45);
+}
+
+TEST_F(ContentionTest, TenantsThatVanishBehindAQueueAreLeftRoomForAFewSeconds) {
+  send(0, 1);
+  for (int review = 1; review <= 40; ++review) {
+    contention.on_queue(6ms);
+    send(lower({1}, limit_as_share()).bytes_per_s, 0);
+    EXPECT_EQ(lower({1}, limit_as_share()).bytes_per_s < 0.82, review <= 12) << review;
+  }
+}
+
+TEST_F(ContentionTest, TenantsThatCutTheirDemandByOverHalfHoldTheHostBackOnlyForSeconds) {
+  send(0, 1);
+  double sum = 0;
+  for (int review = 0; review < 48; ++review) {
+    const double own = lower({0.7}, limit_as_share()).bytes_per_s;
+    contention.on_queue(own < 0.7 ? 0ms : 6ms);
+    send(own, 0.3);
+    if (review >= 32) sum += own;
+  }
+  EXPECT_GT(sum / 16, 0.66);
+}
+
+TEST_F(ContentionTest, CrowdedTenantsAreNotForgottenBecauseTheQueueEmptiesEachTimeThatTheyBackOff) {
+  send(0, 1);
+  for (int review = 0; review < 40; ++review) {
+    contention.on_queue(review % 8 < 6 ? 0ms : 6ms);
+    send(lower({0.7}, limit_as_share()).bytes_per_s, 0.3);
+  }
+  ASSERT_TRUE(contention.limit().known());
+  EXPECT_LT(limit_as_share().bytes_per_s, 0.5);
+}
+
 TEST_F(ContentionTest, TenantsThatFallQuietCostLittleAndAreForgottenWithinSeconds) {
   share_beside(1, /*strength=*/5);
   constexpr int kReviews = 48;

@@ -18,6 +18,10 @@ constexpr int kReviewsBetweenOffers = 4;
 // Any connection may lose a burst as it starts, so only losses in most reviews count.
 constexpr double kWeightOfAReview = 0.2;
 constexpr double kKeptAtEachReview = 0.95;
+constexpr double kNearlyFull = 0.9;
+// A TCP flow that wants more fills the bottleneck again within this many reviews of backing off.
+constexpr int kCalmReviewsToBeSure = 12;
+constexpr int kCalmReviewsUndoneByAQueue = 3;
 
 }  // namespace
 
@@ -26,8 +30,9 @@ void Contention::begin(Time now, Bytes sent_by_interface) {
   review_at_ = now + tuning_.ping_every / 8;
   sent_by_interface_ = sent_by_interface;
   sent_ = retransmitted_ = in_flight_ = {};
-  others_lately_ = full_ = uncrowded_ = 0;
+  others_lately_ = full_ = uncrowded_ = shortfall_ = 0;
   limit_ = for_half_ = {};
+  calm_reviews_ = faint_reviews_ = 0;
 }
 
 void Contention::review(Time now, Bytes sent_by_interface, Bytes in_flight, bool wanted_more, double weight) {
@@ -44,6 +49,11 @@ void Contention::review(Time now, Bytes sent_by_interface, Bytes in_flight, bool
   most_together_ = std::max(most_together_, total);
   const double lost = std::exchange(retransmitted_, {}).none() ? 0 : 1;
   if (!std::exchange(sent_, {}).none()) reviews_with_loss_ += kWeightOfAReview * (lost - reviews_with_loss_);
+  // A queue that has stood since before the first ping looks like none.
+  const bool link_is_full = total > kNearlyFull * most_together_;
+  const bool congested = lost > 0 || queue_ >= kNoQueue * tuning_.slack;
+  const bool calm = std::exchange(queue_, std::nullopt) && !congested && !link_is_full;
+  calm_reviews_ = std::clamp(calm_reviews_ + (calm ? 1 : -kCalmReviewsUndoneByAQueue), 0, kCalmReviewsToBeSure);
 
   const double aim = kAim * weight * others;
   behind_ = wanted_more && own < aim;
@@ -54,25 +64,45 @@ void Contention::review(Time now, Bytes sent_by_interface, Bytes in_flight, bool
     bold_ &= connections_ > 1;
     connections_ = std::max(connections_, Channel{2}) - 1;
   }
+  // By the first review, migrations may have taken some of what the other traffic had.
+  if (uncrowded_ == 0) uncrowded_ = std::min(total, kTooMuch * kAim * others);
   leave_room(now, total, others, wanted_more);
-  leave_half(own, others);
+  leave_half(own, others, others_have_gone(own, others, congested), link_is_full);
+}
+
+// Congestion can leave a flow so little that it seems to have ended. So it is given a few seconds to come back.
+bool Contention::others_have_gone(double own, double others, bool congested) {
+  // The agent's own handshakes and reports can be this much.
+  constexpr Rate kControlTraffic = Rate::of(512_KiB, 1s);
+  constexpr int kReviewsToComeBack = 12;
+  faint_reviews_ = others < kLeastOthers * std::max(uncrowded_, own) ? faint_reviews_ + 1 : 0;
+  if (std::max(uncrowded_, others) < kControlTraffic.bytes_per_s) return true;
+  const bool may_come_back = congested && uncrowded_ > own / 2 && faint_reviews_ <= kReviewsToComeBack;
+  return faint_reviews_ > 0 && !may_come_back;
 }
 
 // Behind a shared uplink, the room that one host leaves goes to other hosts' migrations, and its tenants seem not to
 // want it. So a host also slows down while they have under half of what they had, until it takes only the other half.
-void Contention::leave_half(double own, double others) {
+// It keeps to that until they have made up what they lost, since a Cubic flow takes seconds to recover.
+// But only a queue or a loss can crowd them. Where there has long been neither, they have all that they want.
+void Contention::leave_half(double own, double others, bool gone, bool link_is_full) {
   constexpr double kKeptWhileCrowded = 0.995;
   constexpr double kStep = 1.1;
   constexpr double kNearlyHalf = 0.48;
-  const bool gone = others < kLeastOthers * std::max(uncrowded_, own);
+  constexpr double kHalfOfAFadedRate = 0.53;
+  constexpr double kLargestShortfall = 3;
   const bool crowded = !gone && others < kNearlyHalf * uncrowded_;
-  uncrowded_ =
-      std::max(others, uncrowded_ * (!gone && (crowded || for_half_.known()) ? kKeptWhileCrowded : kKeptAtEachReview));
+  const bool may_want_more =
+      !gone && (crowded || for_half_.known() || link_is_full) && calm_reviews_ < kCalmReviewsToBeSure;
+  uncrowded_ = std::max(others, uncrowded_ * (may_want_more ? kKeptWhileCrowded : kKeptAtEachReview));
+  const double lacking =
+      gone || calm_reviews_ == kCalmReviewsToBeSure ? -shortfall_ : kHalfOfAFadedRate - others / uncrowded_;
+  shortfall_ = std::clamp(shortfall_ + lacking, 0.0, kLargestShortfall);
   if (crowded && own > others) {
     for_half_ = {std::max(own / kTooMuch, uncrowded_ / 2) / kWithHeaders};
   } else if (gone || for_half_.bytes_per_s > 2 * own) {
     for_half_ = {};
-  } else if (!crowded) {
+  } else if (!crowded && shortfall_ == 0) {
     for_half_.bytes_per_s *= kStep;
   }
 }

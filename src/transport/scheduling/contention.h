@@ -5,9 +5,14 @@
 // than that, it sets itself a limit.
 #pragma once
 
+#include <optional>
+
 #include "transport/tuning.h"
 
 namespace baton::transport {
+
+// In slacks. A round trip varies by up to this much on an idle path.
+constexpr int kNoQueue = 2;
 
 class Contention {
  public:
@@ -15,6 +20,8 @@ class Contention {
 
   void on_delivered(Bytes bytes) { sent_ += bytes; }
   void on_retransmitted(Bytes bytes) { retransmitted_ += bytes; }
+  // The longest that its paths have, for the next review.
+  void on_queue(Duration queue) { queue_ = queue; }
   // The host is about to send. The first review comes soon, to see what the other traffic has without migrations.
   void begin(Time now, Bytes sent_by_interface);
   bool review_is_due(Time now) const { return now >= review_at_; }
@@ -36,12 +43,14 @@ class Contention {
 
  private:
   void leave_room(Time now, double total, double others, bool wanted_more);
-  void leave_half(double own, double others);
+  bool others_have_gone(double own, double others, bool congested);
+  void leave_half(double own, double others, bool gone, bool link_is_full);
 
   const Tuning& tuning_;
   // Since the last review.
   Bytes sent_;
   Bytes retransmitted_;
+  std::optional<Duration> queue_;
   Time reviewed_at_{};
   Time review_at_{};
   Bytes sent_by_interface_;
@@ -57,6 +66,12 @@ class Contention {
   // What the other traffic had before migrations crowded it; and a limit, while it has under half of that.
   double uncrowded_ = 0;
   Rate for_half_;
+  // What it has had too little, counted in reviews at its old rate.
+  double shortfall_ = 0;
+  // Reviews without a queue or a loss count up, and the others count down faster.
+  int calm_reviews_ = 0;
+  // In a row, in which the other traffic was too little to measure.
+  int faint_reviews_ = 0;
   Channel connections_ = 1;
   bool behind_ = false;
   bool bold_ = false;

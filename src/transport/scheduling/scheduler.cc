@@ -365,12 +365,15 @@ void Scheduler::warm_up(Time now, Entry& entry) {
 
 void Scheduler::review_contention(Time now) {
   Bytes in_flight;
+  Duration queue{};
   for (auto& [link, route] : routes_) {
     in_flight += route.path.in_flight();
+    queue = std::max(queue, route.queue());
     if (route.serving == 0) continue;
     const Bytes before = std::exchange(route.retransmitted, peers_.retransmitted(link));
     contention_.on_retransmitted(route.retransmitted - before);
   }
+  contention_.on_queue(queue);
   const bool wanted_more = traffic_.report().limit() != cluster::Traffic::IDLE &&
                            traffic_.report().limit() != cluster::Traffic::CAP && !pace().known();
   contention_.review(now, peers_.sent_by_interface(), in_flight, wanted_more, weight());

@@ -86,6 +86,8 @@ class Scheduler {
     bool kept_clear = false;
     uint32_t serving = 0;
     migration::Urgency urgency{};
+
+    Duration queue() const { return path.round_trip() - std::min(distance, path.round_trip()); }
   };
 
   struct Entry {

@@ -272,6 +272,13 @@ TEST_F(SharedNetwork, AHostsOwnTenantsKeepAQuarterOfItsLink) {
   }
 }
 
+TEST_F(SharedNetwork, AHostsOwnTenantsAndItsMigrationsEachGetAboutHalfOfItsLink) {
+  for (const auto& [queue, first] : kQueuesAndOrders) {
+    boot(with_tenants(uneven_rack(), {}, queue));
+    EXPECT_NEAR(drain_beside_tenants({{0, 1}}, first), 0.5, 0.1) << describe(queue, first);
+  }
+}
+
 TEST_F(SharedNetwork, AHostsOwnTenantsKeepTwoFifthsOfALinkThatIsDeclared) {
   for (const auto& [queue, first] : kQueuesAndOrders) {
     boot(with_tenants(uneven_rack(), {}, queue));
