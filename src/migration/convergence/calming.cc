@@ -48,7 +48,10 @@ void Calming::watch(const Situation& situation, bool in_gap, bool rest_is_sent, 
   const std::optional<Duration> wait = devices.expected_wait(situation.now);
   const bool goes_on = burst_.lull() <= interval() / 2;
   if (!wait || !goes_on || !rest_is_sent || promising() || !could_help(situation)) return;
-  const bool lasting = burst_.length() >= std::max(2 * burst_.cycle(), situation.limits.deadline / 16);
+  const Duration patience = situation.limits.deadline / 16;
+  // While the VM waited for the link there could be no gap, however seldom its devices regrew.
+  const bool had_a_chance = lately_.length() >= std::min(burst_.cycle(), patience);
+  const bool lasting = had_a_chance && burst_.length() >= std::max(2 * burst_.cycle(), patience);
   if (time_is_short(situation, *wait)) {
     stage_ = Stage::kThrottling;
     lately_.restart(situation.now, devices);

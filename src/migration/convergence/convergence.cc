@@ -24,8 +24,19 @@ bool queues_are_in_the_way(const Situation& situation) {
          !too_far_for_any_pause(situation);
 }
 
+// The pause would fit at the rate that has been measured, but for the queue that measuring keeps. So tight a pause
+// would not survive a loss.
+bool padding_is_in_the_way(const Situation& situation) {
+  const Flow& flow = situation.flow;
+  // The prediction counts that queue twice. Some of it may stay.
+  const Duration gain = scaled(std::min(flow.round_trip - flow.distance, flow.own_queue), 1.75);
+  return flow.reservation_measured && !flow.lossy && !situation.fits() &&
+         situation.fits(situation.cautious_pause() - gain);
+}
+
 Hold how_to_hold(const Situation& situation, bool for_rounds) {
   if (for_rounds) return Hold::kMeasure;
+  if (padding_is_in_the_way(situation)) return Hold::kIdle;
   // A transfer that looks long may rest on a poor rate, so that is measured first.
   const Duration transfer = situation.time_to_send(situation.left());
   const Duration brief =
@@ -72,8 +83,10 @@ bool Convergence::advance(const Situation& situation, bool armed, bool may_pause
   // Unless more rounds are needed, a hold never goes back to an earlier way of holding.
   const Hold least = situation.flow.has_reservation && !need.for_rounds ? demand.hold : Hold::kShare;
   demand.hold = std::max(least, how_to_hold(situation, need.for_rounds));
-  demand.watches_queue = situation.flow.round_sent && may_pause && queues_are_in_the_way(situation);
-  if (demand.hold != Hold::kIdle || !situation.flow.has_reservation) link_idle_since_ = situation.now;
+  const bool holds_idle = demand.hold == Hold::kIdle && situation.flow.has_reservation;
+  demand.watches_queue =
+      situation.flow.round_sent && may_pause && (queues_are_in_the_way(situation) || (holds_idle && !situation.fits()));
+  if (!holds_idle) link_idle_since_ = situation.now;
   // An idle hold only makes the queue short. If it is short between two holds, that moment may not come again.
   const bool short_anyway = demand.hold == Hold::kIdle && may_pause && demand.reservation_ticket == 0 &&
                             situation.flow.own_queue == Duration::zero();

@@ -64,7 +64,11 @@ struct Situation {
   Duration predict_pause(Duration transfer, Duration load) const {
     return std::max(transfer, load) + messaging_time() + devices.stop_time() + devices.resume_time();
   }
-  Duration messaging_time() const { return 2 * flow.round_trip - flow.distance / 2 + kWakeUps; }
+  // One on the way back is met only once. But the grant keeps a whole round trip in reserve, which must still fit.
+  Duration messaging_time() const {
+    const Duration not_met = std::min(flow.return_queue / 2, limits.pause_budget / 6);
+    return 2 * flow.round_trip - flow.distance / 2 - not_met + kWakeUps;
+  }
   Duration stop_and_resume() const { return devices.stop_time() + devices.resume_time() + kWakeUps; }
   Duration predicted_pause() const { return predict_pause(time_to_send(left()), devices.time_to_load_rest()); }
   // Once a prediction has been wrong, what more rounds could remove counts double.

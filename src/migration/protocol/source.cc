@@ -181,8 +181,9 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   const Duration met = std::max(flow_.round_trip, flow_.latest_trip - 2 * lateness());
   // What the destination's other sources may add comes on top of that.
   const Duration known = std::max(met + turn_.value().queue, flow_.own_queue);
-  // A queue that TCP flows keep grows by nearly half between one backing off and the next.
-  const Duration growth = (met - flow_.distance) / 2;
+  // A queue that TCP flows keep grows by nearly half between one backing off and the next. The grant does not meet one
+  // on the way back.
+  const Duration growth = (met - flow_.distance - flow_.return_queue) / 2;
   const Duration trip = known + growth + Situation::kWakeUps;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
   const Duration starved = std::min(3 * stall(), limits_.pause_budget / 2);

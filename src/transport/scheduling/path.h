@@ -112,6 +112,7 @@ class Path {
   Duration latest_trip() const { return pongs_.empty() ? Duration{} : pongs_.front(); }
   Duration least_trip() const { return std::min(least_trip_, idle_trip_); }
   Duration idle_trip() const { return idle_trip_; }
+  Duration return_queue() const { return on_return_; }
   // What migrations add to it.
   Duration short_queue() const;
 

@@ -285,6 +285,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.path_rate = path.rate();
   flow.round_trip = path.round_trip();
   flow.distance = std::min(entry->route->distance, flow.round_trip);
+  flow.return_queue = std::clamp(path.return_queue(), Duration::zero(), entry->route->queue());
   flow.latest_trip = path.latest_trip();
   flow.held_back = entry->held_back;
   flow.kept_quiet = entry->held_back && entry->kept_quiet;

@@ -310,7 +310,8 @@ TEST_F(SharedNetwork, TenantsKeepTwoFifthsOfAnUplinkThatIsDeclared) {
   }
 }
 
-void expect_move_while_the_rack_sends(double share_of_uplink) {
+void expect_move_while_the_rack_sends(double share_of_uplink, uint64_t seed = 1) {
+  SCOPED_TRACE(seed);
   Scenario scenario = uneven_rack();
   scenario.fleet.uplink = kLink;
   scenario.vms.clear();
@@ -321,7 +322,7 @@ void expect_move_while_the_rack_sends(double share_of_uplink) {
       parse<v1::DeviceGroup>(fmt::format("count: 1 model: 'a1' final_bytes: {}", final_state.count()));
   scenario.add_vm(host_name(2), 256_MiB);
   scenario.add_vm(host_name(4), 256_MiB);
-  Stage stage(scenario, /*seed=*/1);
+  Stage stage(scenario, seed);
   const auto owner = [&](size_t vm) { return stage.world.records.vms.at(vm_name(vm).value).owner(); };
   stage.people.migrate(vm_name(1), host_name(3));
   stage.people.migrate(vm_name(2), host_name(5));
@@ -340,7 +341,22 @@ TEST_F(SharedNetwork, AVmWhosePauseNeedsFourFifthsOfTheUplinkMovesWhileOtherHost
 }
 
 TEST_F(SharedNetwork, SoDoesOneThatNeedsNineTenths) {
-  expect_move_while_the_rack_sends(0.9);
+  for (uint64_t seed = 1; seed <= 4; ++seed) expect_move_while_the_rack_sends(0.9, seed);
+}
+
+// A smallest chunk from each is a queue of 65 ms.
+TEST_F(SharedNetwork, TwoHundredSourcesOfOneThinDestinationLoseNoPause) {
+  constexpr size_t kSources = 200;
+  Scenario scenario{.fleet = {.racks = 4, .controllers = 1}};
+  scenario.fleet.hosts.resize(kSources + 1, {.link = kLink});
+  scenario.fleet.hosts[0].slots = kSources;
+  for (size_t i = 1; i <= kSources; ++i) scenario.add_vm(host_name(i), 1_MiB);
+  Stage stage(scenario, /*seed=*/1);
+  for (size_t i = 0; i < kSources; ++i) stage.people.migrate(vm_name(i), host_name(0));
+  stage.world.run_for(1s);
+  stage.run_until_migrations_finish(20s);
+  stage.expect_completed(kSources);
+  for (const auto& [name, migration] : stage.world.records.migrations) EXPECT_EQ(migration.tally().pauses_undone(), 0);
 }
 
 TEST_F(SharedNetwork, ADrainKeepsToItsCap) {
