@@ -137,7 +137,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "A rollout has halted, since too many of its hosts failed. `baton rollout show` lists them."
+          summary: "A rollout has halted, since too many of its hosts or their migrations failed. `baton rollout show` lists them."
 
       - alert: BatonAgentRefused
         expr: max(baton_agents_refused) > 0

@@ -270,6 +270,40 @@ TEST_F(RolloutTest, AHostWhoseVmFailsToMoveGivesUpItsPlaceUntilItIsResumed) {
   EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
 }
 
+TEST_F(RolloutTest, ItHaltsOnceMigrationsKeepFailingHoweverManyHostsWereDoneBefore) {
+  add_fleet(24, 1, 1);
+  start("max_hosts: 2");
+  while (maintained.size() < 10) work(1);
+  for (int round = 0; round < 60; ++round, wait(300ms)) {
+    for (const cluster::VmRecord& vm : open_attempts()) fail(vm.name(), v1::REASON_STALLED, /*retry=*/false);
+    if (const Taken taken = take(); !taken.host().empty()) report(taken).value();
+  }
+  EXPECT_EQ(shown().state(), v1::Rollout::HALTED);
+  EXPECT_THAT(shown().waiting_for(), HasSubstr("failed to move"));
+  // Three, and one that may have been under way.
+  EXPECT_THAT(shown().counts().blocked(), testing::AnyOf(3, 4));
+
+  call(&Api::resume_rollout, named("r")).value();
+  work();
+  EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
+}
+
+TEST_F(RolloutTest, StubbornVmsHereAndThereDoNotHaltIt) {
+  add_fleet(12, 1, 0);
+  // Their sizes set the order of the hosts.
+  for (uint64_t i = 0; i < 12; ++i)
+    add_vm(fmt::format("{}{}", i % 3 == 0 ? "stubborn" : "vm", i), fmt::format("h{}", i), vm_spec(1_MiB * (i + 1)));
+  start("max_hosts: 1");
+  for (int round = 0; round < 80; ++round, wait(300ms)) {
+    for (const cluster::VmRecord& vm : open_attempts())
+      vm.name().starts_with("vm") ? complete(vm.name()) : fail(vm.name(), v1::REASON_STALLED, /*retry=*/false);
+    if (const Taken taken = take(); !taken.host().empty()) report(taken).value();
+  }
+  EXPECT_EQ(shown().state(), v1::Rollout::RUNNING);
+  EXPECT_EQ(shown().counts().blocked(), 4);
+  EXPECT_EQ(shown().counts().done(), 8);
+}
+
 TEST_F(RolloutTest, ItBeginsWithTheEmptiestHost) {
   add_fleet(3, 1, 0);
   for (const auto& [name, vms] : {std::pair{"h0", 3}, {"h1", 1}, {"h2", 2}}) add_vms(vms, name);

@@ -113,16 +113,25 @@ class RolloutTrial {
       if (world_.now() > limit) world_.log.violate("progress", "the rollout has not ended: {}", waiting_for_);
       follow_runbook();
     }
+    // The rollout may have ended without the voters.
+    for (const Time limit = world_.now() + 400s; quorum_is_lost(world_) && !world_.log.violation();
+         world_.run_for(1s)) {
+      if (world_.now() > limit) world_.log.violate("progress", "the runbook does not mend a lost quorum");
+      mend_a_lost_quorum();
+    }
     demand(60s, "a request is not answered", [this] { return people_.idle() && tenants_.idle(); });
     people_.check_requests();
     check_ending();
   }
 
+  void mend_a_lost_quorum() {
+    if (!quorum_is_lost(world_)) return;
+    lost_quorum_.mend();
+    lost_quorum_.vouch_for_vms();
+  }
+
   void follow_runbook() {
-    if (quorum_is_lost(world_)) {
-      lost_quorum_.mend();
-      lost_quorum_.vouch_for_vms();
-    }
+    mend_a_lost_quorum();
     if (std::ranges::any_of(world_.records.cordons, [](const auto& each) { return !is_the_rollouts(each.second); }))
       people_.lift_all_cordons();
     client_.get(&Api::get_rollout, kRollout, [this](const absl::StatusOr<v1::Rollout>& shown) {

@@ -134,7 +134,7 @@ class Changes {
     const v1::Rollout::State state = record.rollout().state();
     const Rollout* before = fleet_.rollout(name);
     if (before && before->stored().state() == state && before->record.round() == record.round()) return;
-    add(Event::ROLLOUT, state == v1::Rollout::INCOMPLETE, {.name = name},
+    add(Event::ROLLOUT, state == v1::Rollout::INCOMPLETE || state == v1::Rollout::HALTED, {.name = name},
         absl::AsciiStrToLower(v1::Rollout::State_Name(state)));
   }
 

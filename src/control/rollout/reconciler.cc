@@ -28,6 +28,8 @@ constexpr size_t kMostLookedAt = 256;
 constexpr size_t kMostTriedInVain = 32;
 // At a few migrations each, that is about the fleet's default limit.
 constexpr size_t kMostEmptying = 1000;
+// So that one or two stubborn VMs halt nothing.
+constexpr size_t kFewestHostsJudged = 5;
 constexpr char kFenced[] = "it is fenced";
 constexpr char kUnreachable[] = "it is unreachable";
 
@@ -49,6 +51,26 @@ bool lacked_only_room(const v1::Drain& drain) {
 bool may_be_tried_again(const Rollout& rollout, const RolloutStep& step) {
   if (step.record.round() != rollout.record.round()) return true;
   return !step.record.awaits_resume() && (step.record.drain().empty() || rollout.last_done > step.revision);
+}
+
+// Whether most of the latest window of hosts to be reported or given up had VMs that failed to move. The cause is then
+// hardly those VMs, and each further host's would be disturbed for nothing.
+bool migrations_keep_failing(const Rollout& rollout) {
+  const v1::RolloutLimits& limits = rollout.stored().limits();
+  const size_t judged = std::max<size_t>(limits.max_hosts(), kFewestHostsJudged);
+  const Names& blocked = rollout.hosts_in[RolloutHost::BLOCKED];
+  if (2 * blocked.size() <= judged) return false;
+  const auto& times = rollout.report_times;
+  const uint64_t since = times.size() >= judged ? *std::prev(times.end(), static_cast<ptrdiff_t>(judged)) : 0;
+  size_t failed = 0;
+  size_t lately = 0;
+  for (const std::string& host : blocked) {
+    const cluster::RolloutStepRecord& step = rollout.step(host).record;
+    if (step.reported_at() == 0 || step.round() != rollout.record.round()) continue;
+    ++failed;
+    lately += step.reported_at() >= since;
+  }
+  return 2 * lately > judged && failed >= limits.max_failures();
 }
 
 std::string why_left_behind(const v1::Drain& drain) {
@@ -144,7 +166,9 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   if (is_over(drain->stored()) && !emptied) {
     // Others took the room that was foreseen. A host that is done brings more, and so pays for one more try.
     const Retry for_room = rollout.last_done > step.revision ? Retry::kByItself : Retry::kOnceAnotherIsDone;
-    const Retry retry = lacked_only_room(drain->stored()) ? for_room : Retry::kOnResume;
+    const Retry otherwise =
+        drain->stored().state() == v1::Drain::INCOMPLETE ? Retry::kOnResumeAfterFailure : Retry::kOnResume;
+    const Retry retry = lacked_only_room(drain->stored()) ? for_room : otherwise;
     return block(rollout, host, why_left_behind(drain->stored()), retry);
   }
 
@@ -184,7 +208,7 @@ void RolloutReconciler::begin_hosts(const Rollout& rollout) {
   while (!hosts.empty() && !has_room_for(rollout, hosts)) hosts.resize(hosts.size() / 2);
   // A search in vain costs the most.
   next_search_ = context_.now() + (hosts.empty() ? kLongestRest : kRestForEachHost * std::ssize(unplaced_));
-  if (!hosts.empty()) start_drains(rollout, hosts);
+  if (!hosts.empty()) migrations_keep_failing(rollout) ? halt(rollout) : start_drains(rollout, hosts);
 }
 
 std::vector<const Host*> RolloutReconciler::next_candidates(const Rollout& rollout, size_t most) {
@@ -267,6 +291,12 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
   commit(rollout, nullptr, std::move(transaction));
 }
 
+void RolloutReconciler::halt(const Rollout& rollout) {
+  cluster::RolloutRecord record = rollout.record;
+  record.mutable_rollout()->set_state(v1::Rollout::HALTED);
+  commit(rollout, nullptr, {.puts = {{keys::kRollout + rollout.name, record.SerializeAsString()}}});
+}
+
 void RolloutReconciler::block(const Rollout& rollout, const Host& host, const std::string& reason, Retry retry) {
   const cluster::RolloutStepRecord& before = rollout.step(host.name).record;
   if (before.state() == RolloutHost::BLOCKED && before.reason() == reason) return;
@@ -275,7 +305,8 @@ void RolloutReconciler::block(const Rollout& rollout, const Host& host, const st
   step.set_reason(retry == Retry::kByItself ? reason : reason + " (`baton rollout resume` tries it again)");
   if (retry == Retry::kOnceAnotherIsDone) step.set_drain(before.drain());
   step.set_round(rollout.record.round());
-  step.set_awaits_resume(retry == Retry::kOnResume);
+  step.set_awaits_resume(retry >= Retry::kOnResume);
+  if (retry == Retry::kOnResumeAfterFailure) step.set_reported_at(context_.clock.now_ms());
   release(rollout, host, step);
 }
 

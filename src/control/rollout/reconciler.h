@@ -28,7 +28,7 @@ class RolloutReconciler : public Fleet::Listener {
   void reconsider(const Host& host);
 
  private:
-  enum class Retry { kByItself, kOnceAnotherIsDone, kOnResume };
+  enum class Retry { kByItself, kOnceAnotherIsDone, kOnResume, kOnResumeAfterFailure };
 
   void on_rollout() override;
   void on_rollout_step(const Host& host) override { review_soon(host); }
@@ -47,12 +47,13 @@ class RolloutReconciler : public Fleet::Listener {
   bool has_room_for(const Rollout& rollout, const std::vector<const Host*>& more) const;
   void block_if_no_room_will_come(const Rollout& rollout, const Host& host);
   void start_drains(const Rollout& rollout, const std::vector<const Host*>& hosts);
+  void halt(const Rollout& rollout);
   void block(const Rollout& rollout, const Host& host, const std::string& reason, Retry retry);
   // Lifts the host's cordon, and writes its next step. With none, it leaves the rollout.
   void release(const Rollout& rollout, const Host& host, const std::optional<cluster::RolloutStepRecord>& next);
   void finish_if_done(const Rollout& rollout);
   void erase_if_old(const Rollout& rollout);
-  // `host` is null for a write that begins hosts, or that ends or erases the rollout.
+  // `host` is null for a write that begins hosts, or that halts, ends or erases the rollout.
   void commit(const Rollout& rollout, const Host* host, store::Transaction transaction);
 
   Context& context_;

@@ -52,6 +52,8 @@ std::string wait_of(const Rollout& rollout, v1::Rollout& view, const Context& co
   if (rollout.is_over()) return "";
   if (rollout.record.generation() != context.store.position().generation())
     return "an operator to check which hosts are being maintained, and resume it: the store was restored";
+  if (rollout.stored().state() == v1::Rollout::HALTED)
+    return "an operator to find out why the VMs of most of its latest hosts failed to move, and resume it";
   if (view.state() == v1::Rollout::HALTED) return "an operator to look at the failed hosts, and resume it";
   if (view.state() == v1::Rollout::PAUSED) return "an operator to resume it";
   std::vector<const Host*> away;
