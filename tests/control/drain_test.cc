@@ -164,6 +164,27 @@ TEST_F(DrainTest, ItDoesNotBlameALackOfRoomBeforeItHasBeenPlanned) {
   EXPECT_EQ(call(&Api::start_drain, kOld)->waiting_for(), "");
 }
 
+TEST_F(DrainTest, ItDoesNotBlameALackOfRoomWhileThePlannerHasYetToGetToIt) {
+  add_destinations(1, 1);
+  add_vms(1, "a");
+  asked = &other_than(planner());
+  planner().kill();
+  const std::string name = call(&Api::start_drain, kOld)->name();
+  std::set<std::string> said;
+  for (; open_attempts().empty(); wait(10ms)) said.insert(drain(name).waiting_for());
+  EXPECT_THAT(said, testing::Contains(testing::HasSubstr("waiting for the planner to get to VM a-vm0")));
+  EXPECT_THAT(said, testing::Each(testing::Not(testing::HasSubstr("a destination with room"))));
+}
+
+TEST_F(DrainTest, ItSaysThatItWaitsToTryAVmAgain) {
+  add_destinations(1, 1);
+  add_vms(1, "a");
+  const std::string name = start_drain(kOld);
+  wait(1s);
+  fail("a-vm0", v1::REASON_DEVICE, /*retry=*/false);
+  EXPECT_EQ(drain(name).waiting_for(), "waiting to try VM a-vm0 again");
+}
+
 TEST_F(DrainTest, OverlappingDrainsDoNotOverbookAndListWhatFitsNowhere) {
   add_host("small", {.rack = "x", .slots = 3});
   add_vms(5, "a");

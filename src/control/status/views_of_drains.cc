@@ -243,7 +243,13 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     if (!vm || !drain.hosts.contains(vm->record.owner())) continue;
     return fmt::format("waiting for {} to leave host {}, to make room for {}", aside.vm(), aside.source(), vm->name);
   }
-  return "waiting for a destination with room, or to try a failed VM again";
+  if (!census.queued) return "waiting for a VM that is on its way to one of its hosts";
+  const Vm& vm = *census.queued;
+  if (standing_of(vm, drain, fleet_, placement_).retry_at > context_.clock.now_ms())
+    return fmt::format("waiting to try VM {} again", vm.name);
+  if (placement_.choose(Wish::to_migrate(vm, fleet_)).host)
+    return fmt::format("waiting for the planner to get to VM {}, for which there is room", vm.name);
+  return fmt::format("waiting for a destination with room for VM {}", vm.name);
 }
 
 const v1::Drain& Views::recount(const Drain& drain) const {
