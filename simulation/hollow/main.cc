@@ -1,4 +1,4 @@
-// baton-hollow: thousands of hosts in one process, for loading the control plane. docs/hollow-hosts.md has more.
+// baton-hollow: thousands of hosts in one process, for loading the control plane. workloads/README.md has more.
 #include <fmt/core.h>
 #include <google/protobuf/util/json_util.h>
 

@@ -271,6 +271,22 @@ TEST_F(LateRequestTest, TheStoreItselfRefusesADrainThatALiftHasOvertaken) {
   }
 }
 
+TEST_F(LateRequestTest, ALiftIsRefusedIfItsOwnersCordonReachedTheStoreJustAheadOfIt) {
+  store.weather.latency = 20ms;
+  for (const std::string selector : {"selector { hosts: 'b' } force: true ", "selector { racks: 'r0' } force: true "}) {
+    for (Duration ahead = 0ms; ahead < 100ms; ahead += 10ms) {
+      const std::string request = selector + etag_of_cluster();
+      other_than(*asked).controller.api().cordon_hosts(kCaller, parse<v1::CordonHostsRequest>(request + "reason: 'x'"),
+                                                       [](const auto&) {});
+      wait(ahead);
+      const bool lifted = call(&Api::uncordon_hosts, request).ok();
+      wait(2s);
+      EXPECT_NE(lifted, call(&Api::get_host, named("b"))->cordoned()) << selector << to_string(ahead);
+      ASSERT_TRUE(call(&Api::uncordon_hosts, selector).ok());
+    }
+  }
+}
+
 TEST_F(LateRequestTest, NoVmIsCreatedOrMovedByARequestThatALaterOneHasReplaced) {
   const std::string creation = "spec { memory_bytes: 1 }" + etag_of_cluster();
   const std::string move = "vm: 'vm'" + etag_of_vm("vm");

@@ -76,7 +76,7 @@ class Trial {
     const auto has_slots = [](const Host* spare) { return spare->away() && spare->slots() > 0; };
     const auto undone = [this] { return people_.idle() ? unfinished() : "a request is not answered"; };
     if (std::ranges::any_of(absences_.spares(), has_slots)) {
-      // docs/control.md: what has room only on an unreachable host waits for it, up to a limit.
+      // docs/limits.md: what has room only on an unreachable host waits for it, up to a limit.
       const bool finished = world_.run_until([&] { return !undone(); }, kTimeToSettle);
       if (!finished && people_.idle() && only_room_is_awaited() && !could_go_to_a_present_host())
         world_.run_until([&] { return !undone(); }, control::Placement::kLongestAbsence);

@@ -15,6 +15,8 @@ constexpr size_t kMostRemainingCordons = 1000;
 constexpr int kMostHostsNamed = 10;
 // In bytes: a role, a colon and a name.
 constexpr size_t kLongestOwner = 128;
+// Each takes one of the 128 operations that a stock etcd allows in a write.
+constexpr size_t kMostHostsChecked = 16;
 
 // A call that lifts cordons.
 struct Lift {
@@ -98,6 +100,16 @@ absl::Status yield_to_workers(store::Transaction& transaction, const Cordon& cor
   return absl::OkStatus();
 }
 
+// A cordon that reached the store just ahead of the lift would be neither lifted nor refused.
+void require_no_unseen_cordon(store::Transaction& transaction, const Names& hosts, const Fleet& fleet) {
+  transaction.conditions.push_back(fleet.no_new_cordons());
+  if (hosts.size() > kMostHostsChecked) return;
+  for (const auto& name : hosts) {
+    const Revision booked = std::min(fleet.hosts().at(name).booking.revision, fleet.caught_up());
+    transaction.conditions.push_back({.key = keys::kBooking + name, .revision = booked});
+  }
+}
+
 absl::StatusOr<Calls::Write> plan_lift(const Parts& parts, const Lift& lift, const Names& hosts) {
   const absl::StatusOr<Revision> seen = revision_seen(lift.request.etag(), parts.context);
   if (!seen.ok()) return seen.status();
@@ -115,7 +127,10 @@ absl::StatusOr<Calls::Write> plan_lift(const Parts& parts, const Lift& lift, con
   }
   Calls::Write write{.about = {hosts.begin(), hosts.end()}};
   // To lift one cordon by name says nothing about another that is on its way.
-  if (lift.request.cordon().empty()) write.decides = {cordons_of(lift.owner(), hosts)};
+  if (lift.request.cordon().empty()) {
+    write.decides = {cordons_of(lift.owner(), hosts)};
+    require_no_unseen_cordon(write.transaction, hosts, parts.context.fleet);
+  }
   if (lift.owner() != lift.caller.value) write.detail = "owned by " + lift.owner();
   Names halted;
   for (const Cordon* cordon : lifted) {

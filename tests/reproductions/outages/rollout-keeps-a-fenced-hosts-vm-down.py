@@ -4,8 +4,6 @@ its running VMs into the room, before the VM that is down looks again; and so on
 the room, and the rollout should wait. It is a race, which the rollout mostly wins, so up to four fleets are tried.
 With --control the rollout is paused before the host is reported done."""
 
-import time
-
 from rig.cluster import finish, wait
 from rig.everyday import CONTROL, hosts
 from rig.maintained_fleet import Maintained
