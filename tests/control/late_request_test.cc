@@ -273,11 +273,11 @@ TEST_F(LateRequestTest, TheStoreItselfRefusesADrainThatALiftHasOvertaken) {
 
 TEST_F(LateRequestTest, ALiftIsRefusedIfItsOwnersCordonReachedTheStoreJustAheadOfIt) {
   store.weather.latency = 20ms;
-  for (const std::string selector : {"selector { hosts: 'b' } force: true ", "selector { racks: 'r0' } force: true "}) {
+  for (const std::string selector : {"selector { hosts: 'b' } ", "selector { racks: 'r0' } "}) {
     for (Duration ahead = 0ms; ahead < 100ms; ahead += 10ms) {
       const std::string request = selector + etag_of_cluster();
-      other_than(*asked).controller.api().cordon_hosts(kCaller, parse<v1::CordonHostsRequest>(request + "reason: 'x'"),
-                                                       [](const auto&) {});
+      other_than(*asked).controller.api().cordon_hosts(
+          kCaller, parse<v1::CordonHostsRequest>(request + "reason: 'x' force: true"), [](const auto&) {});
       wait(ahead);
       const bool lifted = call(&Api::uncordon_hosts, request).ok();
       wait(2s);
