@@ -61,14 +61,15 @@ SendRates::Recent SendRates::of(const std::string& host, Time now, Time since) c
   const auto found = senders_.find(host);
   if (found == senders_.end()) return {};
   const Sender& sender = found->second;
-  // Until its next report is overdue, a host is taken to go on as it was.
-  const Time until = !sender.resting && now - sender.heard_at < kLongestSilence / 2 ? sender.heard_at : now;
+  const Duration silence = now - sender.heard_at;
   Sums sums = sender.sums;
-  sums.fade(kept_after(until - sender.heard_at, memory_));
-  const double seconds = std::max(weight_of(until - std::max(since, busy_since_)), sums.seconds);
-  if (seconds < to_seconds(kPeakInterval) / 2) return {};
-  const Rate mean{(sums.bytes + sums.bytes_around_rests) / seconds};
   const Rate while_busy{sums.seconds > 0 ? sums.bytes / sums.seconds : 0};
+  sums.fade(kept_after(silence, memory_));
+  // Until its next report is overdue, a busy host is taken to go on sending. Means add up only if all end now.
+  const Duration unreported = !sender.resting && silence < kLongestSilence / 2 ? silence : Duration{};
+  const double seconds = std::max(weight_of(now - std::max(since, busy_since_)), sums.seconds + weight_of(unreported));
+  if (seconds - weight_of(unreported) < to_seconds(kPeakInterval) / 2) return {};
+  const Rate mean{(sums.bytes + sums.bytes_around_rests + while_busy.bytes_per_s * weight_of(unreported)) / seconds};
   return {.mean = mean,
           .peak = std::max({mean, while_busy, sender.peak}),
           .idle = sums.idle_seconds > sums.seconds / 2,

@@ -20,6 +20,8 @@ constexpr double kNearlyFull = 0.8;
 // Rates or times within this factor count as the same. Shares are never exact, and a rate beside tenants' TCP swings so
 // far.
 constexpr double kWidestSwing = 1.25;
+// A host that has always shared an uplink has not shown all that it can do.
+constexpr double kBeyondAPeak = 1.1;
 // Rates say nothing until they have been measured for this long, nor of a load that takes longer than this.
 constexpr Duration kTimeToMeasure = 3s;
 constexpr Duration kBetweenReports = 500ms;
@@ -242,6 +244,12 @@ Bottleneck DrainForecast::loads_or_unknown(const Slowest& slowest) {
 // At their declared sizes, and if no host's link is slower than the fastest's unless it is declared to be.
 double DrainForecast::seconds_for_bytes(const Slowest& slowest) const {
   Rate fastest = all_.possible;
+  // A busy host that has never sent half as fast shows that they share a link, so even the best rate is only a share.
+  const auto is_held_back = [&](const auto& entry) {
+    const Group& host = entry.second;
+    return host.senders > host.idle_senders && 2 * host.peak.bytes_per_s < fastest.bytes_per_s;
+  };
+  if (std::ranges::any_of(hosts_, is_held_back)) fastest.bytes_per_s *= kBeyondAPeak;
   if (destinations_are_crowded()) {
     // No source has yet shown what it can do. Its link is taken to be like a destination's.
     fastest = std::max(fastest, Rate{all_.expected().bytes_per_s / static_cast<double>(destinations_.size())});
@@ -255,11 +263,25 @@ double DrainForecast::seconds_for_bytes(const Slowest& slowest) const {
 }
 
 // Whether the drain would take about that long if nobody's rate changed, going by the short mean and by the long one.
+// But hosts that finish early leave their rates to the others, as far as those have shown that they can send faster.
 bool DrainForecast::rates_bear_out(double seconds, bool hosts_take_turns) const {
   return std::ranges::all_of(std::array{&Group::sent, &Group::usually_sent}, [&](Rate Group::*rate) {
     double measured = all_.seconds_at(all_.*rate);
+    double sending = 0;
+    double lasting = 0;
     for (const auto& [host, group] : hosts_) {
-      if (!hosts_take_turns && group.hosts_with_work > 0) measured = std::max(measured, group.seconds_at(group.*rate));
+      if (group.hosts_with_work == 0) continue;
+      const double alone = group.seconds_at(group.*rate);
+      sending += (group.*rate).bytes_per_s;
+      lasting += (group.*rate).bytes_per_s * (alone < seconds ? alone / seconds : 1);
+    }
+    for (const auto& [host, group] : hosts_) {
+      if (hosts_take_turns || group.hosts_with_work == 0) continue;
+      const double own = (group.*rate).bytes_per_s;
+      const double inherited = std::min(own * sending / std::max(lasting, 1.0), kBeyondAPeak * group.peak.bytes_per_s);
+      // A share far below a host's peak is a window of a few chunks, so its rate swings by a half.
+      const double a_step_up = own < group.peak.bytes_per_s / 3 && own < sending / 8 ? 1.5 * own : own;
+      measured = std::max(measured, group.seconds_at(Rate{std::max(a_step_up, inherited)}));
     }
     return std::max(measured, seconds) <= kWidestSwing * std::min(measured, seconds);
   });
