@@ -13,4 +13,8 @@ The VM runs on, and nothing is lost.
 **Fix.** All 60 move with [the transport that leaves congestion to the kernel](../leaving-congestion-to-the-kernel.md); we did not trace which part does it. The caution
 is still there, so a tighter budget can still strand a guest.
 
-**Test.** `Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause`.
+**Still open.** Those 60 passed by luck: of 30 other sets of seeds, 19 had a move that failed. The queue on the way back was counted twice in the prediction, and as growing in the
+grant's way. With that corrected, 9 sets of the 30 have one. Each lost a pause and then spent its whole allowance. The pings that decide the grant's reserve wait behind the pause's own bytes, and to discount them would
+weaken the guard on the budget.
+
+**Tests.** `Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause`; and `Starvation.SuchAGuestIsNeverRefused`, which is expected to fail.

@@ -17,5 +17,5 @@ keeps only a quarter of a part. Beside four such hosts the move takes 5.4 s, and
 send the same state again and again it took 9.0 s of the 10 allowed, beside nine 10.4, and beside twelve 17.
 
 **Fix for those.** Such attempts already go last on their own host. A capped host that has no others now reports itself as idle, and so keeps a quarter of a part and whatever the
-others leave. Beside twelve, the move takes 9.7 s with this change alone, and 9.4 with [a faster-growing window](../the-tail-of-a-drain.md). Under so small a cap an attempt took 6 s to show that it floods, and one seed in six
+others leave. Beside twelve, the move takes 9.7 s. Under so small a cap an attempt took 6 s to show that it floods, and one seed in six
 failed. For this purpose twice its initial state is now enough, and twelve of twelve pass. The cost is that such a VM, if it could have converged, does so later. The seed was not replayed.

@@ -1,4 +1,5 @@
 // An easy VM must soon move, whatever other VMs, tenants and caps do to its link.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulator/scenarios/stage.h"
@@ -326,7 +327,7 @@ TEST(Starvation, AVmUnderARacksCapIsNotHeldUpByOtherHostsSmallVms) {
 }
 
 // The guest rewrites a hot set that the link carries in 40 ms, and nothing else migrates.
-Duration longest_move_of_a_busy_guest(bool queue_on_the_way_back) {
+Duration longest_move_of_a_busy_guest(bool queue_on_the_way_back, int seeds = 60) {
   Scenario scenario =
       with_vms({"memory_bytes: 1160000 behaviour { zero_fraction: 0.5 hot_fraction: 0.2 dirty_bytes_per_s: 1.4e6 }"});
   if (queue_on_the_way_back) scenario = beside_a_tenant(scenario, 2, 0);
@@ -338,9 +339,9 @@ Duration longest_move_of_a_busy_guest(bool queue_on_the_way_back) {
   scenario.settings.set_deadline_ms(15'000);
   scenario.settings.set_pause_budget_ms(150);
   Duration longest{};
-  for (int seed = 1; seed <= 60; ++seed) {
+  for (int seed = 1; seed <= seeds && longest < 16s; ++seed) {
     Stage stage(scenario, seed);
-    stage.world.run_for(seed * 170ms);
+    stage.world.run_for(((seed - 1) % 60 + 1) * 170ms);
     const Time began = stage.world.now();
     stage.people.migrate(vm_name(0), host_name(1));
     stage.world.run_until([&] { return stage.world.records.vms.at(vm_name(0).value).owner() == host_name(1); }, 16s);
@@ -354,6 +355,12 @@ TEST(Starvation, ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause) {
   EXPECT_LT(longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/false), 1s);
   const Duration beside_a_queue = longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/true);
   EXPECT_LT(beside_a_queue, 6s);
+}
+
+// Expected to fail: about one such move in 150 is refused, which is among the README's known issues.
+TEST(Starvation, SuchAGuestIsNeverRefused) {
+  const Duration longest = longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/true, /*seeds=*/3000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 6s), "longest");
 }
 
 // Their pauses fit only just after the tenant has backed off.
