@@ -1,4 +1,5 @@
-"""Prints `passed`, `failed` or `skipped`, and the name, for each test in a JUnit report. For scripts/test."""
+"""Prints `passed`, `failed` or `skipped`, and the name, for each test in a JUnit report, and the first line of each
+failure's reason. For scripts/test."""
 
 import sys
 from xml.etree import ElementTree
@@ -10,6 +11,11 @@ def verdict(case):
     return "passed" if case.find("skipped") is None else "skipped"
 
 
+def reason(case: ElementTree.Element) -> str:
+    message = next((each.get("message") for each in case if each.tag in ("failure", "error")), None)
+    return f": {message.splitlines()[0]:.500}" if message else ""
+
+
 if __name__ == "__main__":
     for case in ElementTree.parse(sys.argv[1]).iter("testcase"):
-        print(verdict(case), case.get("name"))
+        print(verdict(case), case.get("name") + reason(case))

@@ -1,6 +1,7 @@
 """What the incident scripts share."""
 
 import contextlib
+import glob
 import json
 import os
 import shutil
@@ -11,6 +12,9 @@ import sys
 import tempfile
 import time
 import traceback
+
+# The end of each program's log, kept until it is known whether the script has passed.
+_log_ends = []
 
 
 class Cluster:
@@ -29,6 +33,9 @@ class Cluster:
         return self
 
     def __exit__(self, *_):
+        for log in sorted(glob.glob(self.dir + "/*/log")):
+            if os.path.isfile(log):
+                _log_ends.extend([f"--- {log}\n", *open(log, errors="replace").readlines()[-15:]])
         self.run("down", "--keep", check=False, timeout=90)
         for step in reversed(self.undo):
             step()
@@ -217,12 +224,16 @@ def unpb(data):
 
 
 def finish(main):
-    """Exits 1 if the bug shows, 0 if it does not, and 2 if the script could not tell."""
+    """Exits 1 if the bug shows, 0 if it does not, and 2 if the script could not tell. Its last line says which."""
     sys.stdout.reconfigure(line_buffering=True)
     try:
-        code = int(bool(main()))
-        print("BUG SHOWS" if code else "no bug")
-    except Exception:
-        traceback.print_exc()
-        code = 2
+        code, verdict = (1, "BUG SHOWS") if main() else (0, "no bug")
+    except (Exception, KeyboardInterrupt) as error:
+        traceback.print_exc(file=sys.stdout)
+        frames = traceback.extract_tb(error.__traceback__)
+        step = next((frame for frame in reversed(frames) if frame.filename.endswith(sys.argv[0])), frames[-1])
+        code, verdict = 2, f"COULD NOT TELL: {error!r:.400} at line {step.lineno}: {step.line}"
+    if code:
+        print(*_log_ends, "--- /proc/loadavg\n", open("/proc/loadavg").read(), sep="", file=sys.stderr, flush=True)
+    print(verdict)
     os._exit(code)
