@@ -1,7 +1,6 @@
 """A spec's backend and that backend's settings, against a real cluster."""
 
 import json
-import os
 import shutil
 import signal
 from pathlib import Path
@@ -10,8 +9,8 @@ import pytest
 
 from support.api import Api
 from support.cluster import PROGRAMS, SMALL, eventually
+from support.releases import EACH_RELEASE
 
-RELEASED = os.environ.get("BATON_RELEASED_BIN")
 BUSY = (*SMALL, "--dirty", "1MiB/s", "--devices", 2, "--load", "5ms", "--regrow", "64KiB", "--regrow-times", 1)
 
 
@@ -50,8 +49,8 @@ def test_a_vm_needs_a_host_with_its_backend(shared_cluster):
     assert "--dirty" in shared_cluster.run("vm", "create", "other", "--backend", "other", *BUSY, status=2).stderr
 
 
-@pytest.mark.skipif(not RELEASED, reason="BATON_RELEASED_BIN must name a folder with the last release's programs")
-def test_a_vm_process_of_the_last_release_runs_on_under_this_agent_and_migrates(cluster, tmp_path):
+@pytest.mark.parametrize("released", EACH_RELEASE)
+def test_a_vm_process_of_an_earlier_release_runs_on_under_this_agent_and_migrates(cluster, tmp_path, released):
     def run_agent_from(folder):
         cluster.kill("host-0", signal.SIGTERM)
         state = json.loads((cluster.dir / "cluster.json").read_text())
@@ -62,12 +61,12 @@ def test_a_vm_process_of_the_last_release_runs_on_under_this_agent_and_migrates(
     for program in ("baton-host", "baton-disk"):
         shutil.copy(PROGRAMS / program, tmp_path)
     for program in ("baton-vm", "baton-device"):
-        (tmp_path / program).symlink_to(Path(RELEASED, program).resolve())
+        (tmp_path / program).symlink_to(released / program)
     run_agent_from(tmp_path)
     cluster.run("vm", "create", "old", "--on", "host-0", *BUSY)
     cluster.run("vm", "write", "old", 1, 11)
     processes = cluster.vm_processes("host-0")
-    assert {Path(f"/proc/{pid}/exe").readlink().parent for pid in processes} == {Path(RELEASED).resolve()}
+    assert {Path(f"/proc/{pid}/exe").readlink().parent for pid in processes} == {released.resolve()}
 
     run_agent_from(PROGRAMS)
     cluster.run("vm", "write", "old", 2, 22)

@@ -293,7 +293,6 @@ def test_a_guest_may_reboot_shut_down_or_lose_its_power_while_it_migrates(cluste
     assert "checksum_mismatch" not in "".join(log.read_text() for log in cluster.dir.glob("host-*/log"))
 
 
-@pytest.mark.skipif("BATON_REAL_MIGRATIONS" not in os.environ, reason="BATON_REAL_MIGRATIONS must say how many")
 def test_no_page_differs_in_many_migrations_of_busy_guests(cluster, images):
     guests = []
     for number in range(4):
@@ -310,7 +309,7 @@ def test_no_page_differs_in_many_migrations_of_busy_guests(cluster, images):
 
     def move_again_and_again(guest):
         boot = guest.stat().boot
-        count = int(os.environ["BATON_REAL_MIGRATIONS"]) // len(guests)
+        count = int(os.environ.get("BATON_REAL_MIGRATIONS", 100)) // len(guests)
         migrations = [cluster.json("migrate", guest.name, *PATIENT) for _ in range(count)]
         assert (guest.ask("audit"), guest.stat().boot) == ("ok 0 0 0", boot)
         return migrations
@@ -325,7 +324,6 @@ def test_no_page_differs_in_many_migrations_of_busy_guests(cluster, images):
     assert "checksum_mismatch" not in "".join(log.read_text() for log in cluster.dir.glob("host-*/log"))
 
 
-@pytest.mark.skipif("BATON_REAL_KILLS" not in os.environ, reason="it takes minutes; set BATON_REAL_KILLS to run it")
 @pytest.mark.parametrize("victim", ["qemu-system-x86_64", "baton-qemu"])
 @pytest.mark.parametrize("role", ["source", "destination"])
 def test_no_synced_write_is_lost_when_a_guests_process_is_killed_in_any_phase(cluster, disk, role, victim):

@@ -14,3 +14,9 @@ def needs_release(commit):
         not (programs_of(commit) / "baton").exists(),
         reason=f"needs the programs of {commit}; scripts/build-releases builds them in a clone that has that commit",
     )
+
+
+# A test's parameter: the folder of each one's programs.
+EACH_RELEASE = [
+    pytest.param(programs_of(commit), id=commit, marks=needs_release(commit)) for commit in ("dec5fe2", "0ce8a3db")
+]

@@ -1,4 +1,4 @@
-"""A pytest plugin that has the longest tests start first, and marks the short ones `quick`."""
+"""A pytest plugin that has the longest tests start first, and gives the marks `quick` and `computes`."""
 
 from pathlib import Path
 
@@ -8,6 +8,7 @@ from xdist.scheduler import LoadGroupScheduling
 # scripts/test leaves a current one in build/test-results. Short tests are not listed.
 LINES = (Path(__file__).parents[1] / "durations.txt").read_text().splitlines()
 SECONDS = {name: int(seconds) for seconds, name in (line.split(" ", 1) for line in LINES)}
+FOLDERS_THAT_COMPUTE = {"spin", "mutants"}
 
 
 def shares_a_fixture(item):
@@ -25,6 +26,8 @@ def pytest_collection_modifyitems(items):
         groups.setdefault(group, []).append(item)
         if item.name not in SECONDS:
             item.add_marker(pytest.mark.quick)
+        if item.path.parent.name in FOLDERS_THAT_COMPUTE and not item.get_closest_marker("timed"):
+            item.add_marker(pytest.mark.computes)
     ordered = sorted(groups.values(), key=lambda group: -sum(SECONDS.get(item.name, 1) for item in group))
     items[:] = [item for group in ordered for item in group]
 

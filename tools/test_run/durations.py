@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 from xml.etree import ElementTree
 
-PYTEST_REPORTS = {"system", "timed"}
+PYTEST_REPORTS = {"system", "models", "timed"}
 # Shorter tests make no difference to the order.
 LEAST_SECONDS = 15
 

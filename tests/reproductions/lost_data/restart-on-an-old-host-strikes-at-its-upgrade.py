@@ -2,13 +2,15 @@
 
 The call is accepted, the old agent ignores it, and the command fails. The order stays in the record, and ends the VM whenever
 its host's agent is upgraded. It should be refused or carried out at once: an upgrade stops no VM.
-With --control the host is upgraded before the command. BATON_OLD_BIN names the programs of 0.1.0.
+With --control the host is upgraded before the command.
 """
 
 import time
 
 from rig.cluster import finish
 from rig.half_upgraded import CONTROL, old_hosts, upgrade_host
+
+RELEASE = "dec5fe2"
 
 
 def main():

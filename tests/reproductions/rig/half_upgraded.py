@@ -1,12 +1,12 @@
-"""A cluster half way through its upgrade from 0.1.0. BATON_OLD_BIN names the programs of commit dec5fe2."""
+"""A cluster half way through its upgrade from 0.1.0."""
 
 import contextlib
-import os
 import sys
 from pathlib import Path
 
 import support.cluster
 from support.cluster import Cluster, baton, eventually
+from support.releases import programs_of
 from support.store import await_serving, edit_command, stop
 
 CONTROL = "--control" in sys.argv
@@ -27,7 +27,7 @@ def upgrade_host(cluster, host):
 @contextlib.contextmanager
 def old_hosts():
     """Three hosts of 0.1.0, under a store and a controller that have been upgraded."""
-    support.cluster.PROGRAMS = Path(os.environ["BATON_OLD_BIN"])
+    support.cluster.PROGRAMS = programs_of("dec5fe2")
     with Cluster("--hosts", "3") as cluster:
         support.cluster.PROGRAMS = NEW
         (cluster.dir / "storage").mkdir()
