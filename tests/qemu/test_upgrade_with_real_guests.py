@@ -1,0 +1,112 @@
+"""A running cluster of 0.2.0 with real guests, disks, claims and a power device, and its backup, under these programs."""
+
+import contextlib
+import types
+
+import pytest
+from reproductions.rig.powered_site import Site
+from support.cluster import SMALL, eventually
+from support.real_guests import Guest, fill_with_images, qemu_img
+from support.releases import needs_release, programs_of
+from support.store import restore
+from support.upgrade import command_line_of, upgrade_control_plane, upgrade_host
+
+RELEASE = "0ce8a3db"
+HOSTS = ("host-0", "host-1", "host-2")
+PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
+
+pytestmark = needs_release(RELEASE)
+
+
+@pytest.fixture
+def old(tmp_path):
+    """Each host has a simulated VM. host-0 has a power device, and three real guests with a disk each, one stopped."""
+    images = fill_with_images(tmp_path)
+    with contextlib.ExitStack() as stack:
+        with command_line_of(programs_of(RELEASE)):
+            site = stack.enter_context(Site("--images", images))
+            site.add_power_panel(wait="1h")
+            site.give("host-0", site.outlet("host-0"))
+            for host in HOSTS:
+                site.run("vm", "create", f"of-{host}", "--on", host, *SMALL, "--devices", 1)
+                site.run("vm", "write", f"of-{host}", 1, 11)
+            guests = {}
+            for name in ("moves", "stays", "stopped"):
+                qemu_img("create", "-f", "qcow2", images / f"{name}.qcow2", "8M")
+                guests[name] = Guest(site, name, "--disk", f"{name}.qcow2", "--compare-memory", settings="disk_load=1")
+            for guest in guests.values():
+                assert guest.ask("write 1 11") == "ok"
+            site.run("vm", "stop", "stopped")
+            boots = {guests[name]: guests[name].stat().boot for name in ("moves", "stays")}
+        yield types.SimpleNamespace(site=site, boots=boots, **guests)
+
+
+def assert_no_guest_has_restarted(old):
+    for guest, boot in old.boots.items():
+        old.site.await_state("vm", guest.name, "RUNNING")
+        assert (guest.stat().boot, guest.ask("audit")) == (boot, "ok 0 0 0")
+    old.site.await_state("vm", "stopped", "STOPPED")
+    assert not old.stopped.qemu_pids()
+
+
+def assert_disks_keep_their_owners(site):
+    for owner in ("moves", "stays", "stopped"):
+        site.run("vm", "create", f"not-{owner}", "--disk", f"{owner}.qcow2", "--memory", "32MiB", "--no-wait")
+        assert f"belongs to VM {owner}" in site.await_state("vm", f"not-{owner}", "FAILED")["waiting_for"]
+        site.run("vm", "delete", f"not-{owner}")
+
+
+def assert_every_write_outlives_a_cut_of_host_0(old):
+    """Its VMs can start elsewhere only if the claims that the old agent wrote are understood."""
+    site = old.site
+    eventually(lambda: site.json("host", "show", "host-0")["power"]["methods"][0]["checked"], "the device's check")
+    assert not site.cuts
+    site.run("fencing", "set", "--wait", "1s")
+    site.hang("host-0")
+    site.await_state("host", "host-0", "FENCED")
+    assert [host for host, _ in site.cuts] == ["host-0"]
+    site.run("vm", "start", "stopped", "--timeout", "2m")
+    for guest in (old.moves, old.stays, old.stopped):
+        assert guest.ask("read 1") == "ok 11" and len(guest.qemu_pids()) == 1
+    assert [site.read(f"of-{host}", 1) for host in HOSTS] == [11, 11, 11]
+
+
+def test_guests_run_on_and_keep_their_disks_and_a_host_is_still_fenced_through_its_device(old):
+    site = old.site
+    upgrade_control_plane(site)
+    upgrade_host(site, "host-0")
+    # An old process leaves a new agent for an old one. The guest then goes to a new process, and from that to an old one.
+    for to in ("host-1", "host-0", "host-1"):
+        site.run("migrate", "moves", "--to", to, *PATIENT)
+    upgrade_host(site, "host-1")
+    upgrade_host(site, "host-2")
+    site.run("migrate", "moves", "--to", "host-2", *PATIENT)
+
+    assert_no_guest_has_restarted(old)
+    assert_disks_keep_their_owners(site)
+    assert_every_write_outlives_a_cut_of_host_0(old)
+
+
+def test_the_old_programs_backup_is_restored_while_the_guests_run(old, tmp_path):
+    site = old.site
+    with command_line_of(programs_of(RELEASE)):
+        site.run("cluster", "backup", tmp_path / "backup")
+        listed = site.listing()
+        [method] = site.json("host", "show", "host-0")["power"]["methods"]
+    processes = site.vm_processes()
+    upgrade_control_plane(site)
+    for host in HOSTS:
+        upgrade_host(site, host)
+    restore(site, tmp_path / "backup")
+    # No process speaks for a stopped guest, which may have been started since the backup.
+    site.run(
+        "vm", "recover", "stopped", "--etag", site.await_state("vm", "stopped", "MISSING")["etag"], "--timeout", "2m"
+    )
+
+    eventually(lambda: site.listing() == listed, "every VM to be listed as it was")
+    assert_no_guest_has_restarted(old)
+    assert site.vm_processes() == processes
+    assert site.json("host", "show", "host-0")["power"]["methods"][0]["devices"] == method["devices"]
+    assert_disks_keep_their_owners(site)
+    site.give("host-0", site.outlet("host-0"))
+    assert_every_write_outlives_a_cut_of_host_0(old)
