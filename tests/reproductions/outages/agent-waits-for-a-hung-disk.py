@@ -6,7 +6,7 @@ import ctypes
 import os
 import signal
 
-from rig.cluster import wait
+from rig.cluster import has_ended, wait
 from rig.data_path import in_own_network
 from rig.lost_records import CONTROL, Fleet
 from rig.site_events import SMALL
@@ -23,7 +23,8 @@ def main():
         try:
             if CONTROL:
                 disk.close()
-            os.kill(c.program("host-0")["pid"], signal.SIGKILL)
+            os.kill(agent := c.program("host-0")["pid"], signal.SIGKILL)
+            assert wait(lambda: has_ended(agent), 40), "the agent cannot be killed"
             c.start("host-0")
             served = wait(lambda: c.guest("host-0/run", "db", "write 2 222") == "ok", 40)
             c.say("host", "list")
