@@ -1,6 +1,7 @@
 // Hands certificates to gRPC, and reads a caller's identity back out of it.
 #include "security/grpc.h"
 
+#include <absl/base/internal/sysinfo.h>
 #include <absl/strings/match.h>
 #include <absl/synchronization/mutex.h>
 #include <dlfcn.h>
@@ -30,6 +31,11 @@ namespace tls = grpc::experimental;
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   return true;
 }();
+
+// gRPC 1.51 takes a mutex between connect() and its look at errno. The first time that two threads wait for one
+// mutex, Abseil looks for the clock's rate in a file that few kernels have. If that happens there, a sound connection
+// fails with "No such file or directory". Abseil keeps the answer, so it is asked now.
+[[maybe_unused]] const double kClockRate = absl::base_internal::NominalCPUFrequency();
 
 // gRPC's own resolver asks DNS for a name's IPv6 address even if /etc/hosts has an IPv4 one, and waits 9 s if no server
 // answers. The C library's follows nsswitch.conf, as every other program does. gRPC takes this only from the

@@ -1,6 +1,7 @@
 // Mutual TLS between real gRPC clients and a real server.
 #include "security/grpc.h"
 
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/generic/async_generic_service.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/server_builder.h>
@@ -115,6 +116,28 @@ bool openssl_works() {
 TEST(GrpcThreads, MayUseOpenSslWhileTheProcessExits) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(use_openssl_before_and_during_exit(), ::testing::ExitedWithCode(0), "");
+}
+
+[[noreturn]] void wait_for_a_mutex_after_a_connect() {
+  absl::Mutex mutex;
+  mutex.Lock();
+  const auto wait_in_line = [&] {
+    errno = EINPROGRESS;
+    const absl::MutexLock lock{&mutex};
+    if (errno == ENOENT) ::_exit(1);
+  };
+  std::thread first{wait_in_line};
+  std::thread second{wait_in_line};
+  std::this_thread::sleep_for(200ms);
+  mutex.Unlock();
+  first.join();
+  second.join();
+  ::_exit(0);
+}
+
+TEST(GrpcThreads, DoNotFindAFileMissingWhenTheyFirstWaitForAMutex) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(wait_for_a_mutex_after_a_connect(), ::testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

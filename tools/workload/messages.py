@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from . import REPOSITORY, CannotRun
+from .grpc_errno import read_clock_rate_early
 
 
 def _generate():
@@ -38,6 +39,8 @@ def generated(name):
     return importlib.import_module(f"baton.{name}_pb2")
 
 
+# Every client of the API imports this file.
+read_clock_rate_early()
 sys.path.append(str(_generate()))
 pb = generated("v1.api")
 power_pb = generated("v1.power")

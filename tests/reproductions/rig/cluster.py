@@ -13,6 +13,9 @@ import tempfile
 import time
 import traceback
 
+from workload.grpc_errno import read_clock_rate_early
+
+read_clock_rate_early()
 # The end of each program's log, kept until it is known whether the script has passed.
 _log_ends = []
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from support.cluster import PROGRAMS, environment
+from support.cluster import PROGRAMS, REPOSITORY, environment
 
 HERE = Path(__file__).parent
 REPRODUCTIONS = HERE.parents[1] / "reproductions"
@@ -30,7 +30,7 @@ def with_gluster(tmp_path):
     def run(*command, volume=UNCACHED_VOLUME, mount=UNCACHED_MOUNT):
         settings = environment(
             PATH=f"{PROGRAMS.resolve()}:{os.environ['PATH']}",
-            PYTHONPATH=str(REPRODUCTIONS),
+            PYTHONPATH=f"{REPRODUCTIONS}:{REPOSITORY / 'tools'}",
             VOLUME_OPTIONS=volume,
             CLIENT_FLAGS=mount,
         )
