@@ -24,7 +24,6 @@ constexpr uint32_t kLargestWindow = 10'000;
 constexpr size_t kLongestWorker = 200;
 constexpr Duration kShortestLease = 1s;
 constexpr Duration kDefaultLease = 1h;
-constexpr Duration kLongestLease = 7 * 24h;
 
 // Only one rollout may be unfinished, so every start, pause, resumption and cancellation decides this.
 Calls::Subjects state_of_rollouts() {

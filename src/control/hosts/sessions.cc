@@ -197,6 +197,7 @@ void Sessions::check_position(Session& session, bool may_register) {
   session.outdated = seen.timeline() != 0 && found != Continuity::kKept;
   const bool of_the_past = session.outdated && found == Continuity::kOutdated;
   if (of_the_past && lost_revocations_.restore_from(seen, session.hello.spec().name())) return close(session);
+  if (of_the_past && lost_holds_.restore_from(session.hello)) return close(session);
   const bool dissents = session.outdated && found == Continuity::kLost;
   session.remembers = seen.timeline() != 0 && !seen.provisional() && !dissents;
   if (!dissents) return admit(session, may_register);
@@ -308,6 +309,7 @@ void Sessions::refuse(const Session& session, const Host& host, std::string_view
 void Sessions::welcome(Session& session, const Host& host) {
   if (Session* earlier = session_of(host.name)) close(*earlier);
   session.host = &host;
+  session.rollout_hold = session.hello.seen().rollout_hold();
   session.run = RunNumber{host.record.run()};
   session.pulse = Pulse::for_fleet(context_.fleet.hosts().size());
   // Its silence counts from its last message. An agent answers its Welcome at once, and one that died while its Hello
@@ -485,6 +487,12 @@ void Sessions::on_drain(const Drain& drain) {
   }
 }
 
+// A host hears of its lease at once, since the store may be lost before its next heartbeat.
+void Sessions::on_rollout_step(const Host& host) {
+  Session* session = session_of(host.name);
+  if (session && session->rollout_hold != rollout_hold_of(host, context_.fleet)) send(*session, {});
+}
+
 // Their hosts would find out by themselves, but later.
 void Sessions::on_quorum() {
   const Fleet& fleet = context_.fleet;
@@ -533,9 +541,16 @@ void Sessions::send_cap(Session& session) {
 void Sessions::send(Session& session, cluster::ControllerMessage message) {
   const cluster::StorePosition& position = context_.store.position();
   session.remembers |= !context_.awaits_majority() || context_.fleet.quorum().voters().empty();
-  if (std::exchange(session.shown, position.revision()) != position.revision()) {
+  const std::string hold = rollout_hold_of(*session.host, context_.fleet);
+  const bool hold_changed = std::exchange(session.rollout_hold, hold) != hold;
+  if (std::exchange(session.shown, position.revision()) != position.revision() || hold_changed) {
     *message.mutable_position() = position;
     message.set_provisional(!session.remembers);
+  }
+  if (hold_changed) {
+    message.mutable_position()->set_rollout_hold(hold);
+    // It has to outlast the reboots of the maintenance.
+    message.set_sync_position(true);
   }
   context_.network.send(session.id, std::move(message));
 }

@@ -11,6 +11,7 @@
 #include "control/hosts/standbys.h"
 #include "control/hosts/unrecorded.h"
 #include "control/revocations/revocation_list.h"
+#include "control/rollout/holds.h"
 
 namespace baton::control {
 
@@ -107,12 +108,14 @@ class Sessions : public Fleet::Listener {
     bool needs_cap = false;
     // As the host was last told.
     std::string cordon;
+    std::string rollout_hold;
   };
 
   void on_host(const Host& host) override;
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_drain(const Drain& drain) override;
   void on_quorum() override;
+  void on_rollout_step(const Host& host) override;
   void send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record, Revision revision);
 
   void on_synced(Session& session, uint64_t revision);
@@ -154,6 +157,7 @@ class Sessions : public Fleet::Listener {
   UnrecordedLists unrecorded_;
   Standbys standbys_{context_, membership_};
   LostRevocations lost_revocations_{context_};
+  LostHolds lost_holds_{context_};
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;
   Names guests_;

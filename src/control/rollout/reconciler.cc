@@ -248,13 +248,7 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
   const std::string window = keys::kTopic + "rollout-window";
   store::Transaction transaction{.conditions = {context_.fleet.no_new_decisions(window)}, .puts = {{window, "begun"}}};
   for (const Host* host : hosts) {
-    v1::StartDrainRequest request;
-    request.mutable_selector()->add_hosts(host->name);
-    *request.mutable_settings() = rollout.stored().settings();
-    if (rollout.stored().has_overrides()) *request.mutable_overrides() = rollout.stored().overrides();
-    request.set_reason("rollout " + rollout.name);
-    absl::StatusOr<NewDrain> drain =
-        plan_drain(request, Caller{"rollout:" + rollout.name}, context_, rollout.record.started_at());
+    absl::StatusOr<NewDrain> drain = plan_drain_of(rollout, host->name, context_);
     // There are too many drains for now.
     if (!drain.ok()) return void(next_search_ = context_.now() + kLongestRest);
     std::ranges::move(drain->transaction.conditions, std::back_inserter(transaction.conditions));

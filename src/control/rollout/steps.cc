@@ -18,6 +18,15 @@ void put_step(store::Transaction& transaction, const Rollout& rollout, const std
   swap_in(transaction, step_key(rollout, host), rollout.step(host).revision, step);
 }
 
+absl::StatusOr<NewDrain> plan_drain_of(const Rollout& rollout, const std::string& host, const Context& context) {
+  v1::StartDrainRequest request;
+  request.mutable_selector()->add_hosts(host);
+  *request.mutable_settings() = rollout.stored().settings();
+  if (rollout.stored().has_overrides()) *request.mutable_overrides() = rollout.stored().overrides();
+  request.set_reason("rollout " + rollout.name);
+  return plan_drain(request, Caller{kRolloutOwner + rollout.name}, context, rollout.record.started_at());
+}
+
 void return_to_service(store::Transaction& transaction, const RolloutStep& step, const Fleet& fleet,
                        const Views& views) {
   const auto erase = [&](const std::string& key, Revision revision) {

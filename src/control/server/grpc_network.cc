@@ -259,6 +259,8 @@ void GrpcNetwork::sign(cluster::StorePosition& position) {
     // In one field, which agents of every version keep.
     signed_.set_signature(security::sign(signer_.own->key, statement) + security::seal(seal_key_, statement));
   }
+  // That is the one field which differs between hosts.
+  position.has_rollout_hold() ? signed_.set_rollout_hold(position.rollout_hold()) : signed_.clear_rollout_hold();
   position = signed_;
 }
 
