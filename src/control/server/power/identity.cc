@@ -7,6 +7,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "control/power/agent_flags.h"
 #include "control/power/agent_options.h"
 
 namespace baton::control {
@@ -18,10 +19,8 @@ std::string value_of(const AgentOptions& options, const std::string& key, const 
   return options.contains(key) ? options.at(key) : otherwise;
 }
 
-// As the agents read it.
 bool is_set(const AgentOptions& options, const std::string& key) {
-  const std::string value = absl::AsciiStrToLower(value_of(options, key));
-  return value == "1" || value == "yes" || value == "on" || value == "true";
+  return flag_in(options, key).value_or(false);
 }
 
 std::string bytes_of(std::string uuid) {

@@ -15,6 +15,7 @@
 
 #include "base/system_error.h"
 #include "base/version.h"
+#include "control/power/agent_flags.h"
 #include "control/power/agent_options.h"
 #include "control/server/power/answer.h"
 #include "control/server/power/identity.h"
@@ -73,6 +74,31 @@ void add_credentials(const std::string& path, AgentOptions& options) {
   }
 }
 
+// Throws if the agent says of itself that it lacks a flag which is to be on, or always sets one which is to be off.
+void require_support(const std::string& agent_path, const std::string& flag, bool on) {
+  static const std::string kMetadata = run_tool({agent_path}, "action=metadata\n").output;
+  if (!absl::StrContains(kMetadata, "</parameters>")) return;
+  const size_t start = std::min(kMetadata.find("<parameter name=\"" + flag + "\""), kMetadata.size());
+  const std::string parameter = kMetadata.substr(start, kMetadata.find("</parameter>", start) - start);
+  if (on && parameter.empty()) throw std::runtime_error("its agent has no option " + flag + ", and would ignore it");
+  if (!on && absl::StrContains(parameter, "default=\"1\""))
+    throw std::runtime_error("its agent cannot turn " + flag + " off; leave that option out");
+}
+
+// The agents look only at whether a flag is present, so one that is off is left out. Of lanplus they read the value.
+void settle_flags(const std::string& agent_path, AgentOptions& options) {
+  if (const std::string problem = problem_with_flags(options); !problem.empty()) throw std::runtime_error(problem);
+  for (const std::string flag : kFlagOptions) {
+    const std::optional<bool> on = flag_in(options, flag);
+    if (!on.has_value()) continue;
+    options[flag] = *on ? "1" : "0";
+    if (flag == "lanplus") continue;
+    const bool guards_password = flag == "ssh" || flag == "ssl" || flag == "ssl_secure";
+    if (!*on || guards_password) require_support(agent_path, flag, *on);
+    if (!*on) options.erase(flag);
+  }
+}
+
 AgentOptions options_from(std::span<char*> arguments, const std::string& agent) {
   // Baton reads the power back itself, so the agent need not wait first.
   AgentOptions options{{"power_wait", "0"}};
@@ -82,6 +108,7 @@ AgentOptions options_from(std::span<char*> arguments, const std::string& agent) 
       throw std::runtime_error("it has an option that is not allowed");
     options[key] = value;
   }
+  settle_flags(arguments[kAgent], options);
   if (*arguments[kCredentials] != '\0') add_credentials(arguments[kCredentials], options);
   // The SNMP agents put secrets between single quotes in a command line, and escape nothing.
   const auto has_quote = [](const auto& option) { return absl::StrContains(option.second, "'"); };
