@@ -15,6 +15,6 @@ baton_program(baton
           commands/label_command.cc commands/revocation_commands.cc commands/storage_commands.cc commands/vm_commands.cc
           fencing/commands.cc fencing/events_command.cc fencing/restart_command.cc
           commands/real_guests/commands.cc local/real_guest_flags.cc
-          commands/policy_commands.cc rollouts/commands.cc rollouts/worker.cc
+          commands/policy_commands.cc rollouts/commands.cc rollouts/watchdog.cc rollouts/worker.cc
   USES baton_cli baton_qemu_probe baton_settings
   SIMULATION baton_behaviour_flags)

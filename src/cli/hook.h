@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/descriptor.h"
 #include "base/units.h"
 
 namespace baton::cli {
@@ -26,24 +27,19 @@ class Hook {
     std::string failure;
   };
 
-  // The command's process group is killed at the deadline, or when this process ends in any way. Throws Error.
+  // Every process that the command starts is killed when it returns, at the deadline, or when this object or this
+  // process ends in any way. Throws Error.
   Hook(const Job& job, Time deadline);
-  Hook(const Hook&) = delete;
-  Hook& operator=(const Hook&) = delete;
-  // Kills what is left of the group.
-  ~Hook() { end_group(); }
 
   void extend(Time deadline);
-  // Empty while it runs.
+  // As if the deadline had come.
+  void end();
+  // Empty until all of those processes have ended.
   const std::optional<Outcome>& outcome();
 
  private:
-  void end_group();
-
-  // It leads the group, and hears each deadline on `socket_`.
   pid_t watchdog_ = 0;
-  int socket_ = -1;
-  pid_t shell_ = 0;
+  Descriptor socket_;
   std::optional<Outcome> outcome_;
 };
 

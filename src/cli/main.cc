@@ -7,6 +7,7 @@
 #include "cli/commands/backend_flags.h"
 #include "cli/commands/commands.h"
 #include "cli/output/table.h"
+#include "cli/rollouts/watchdog.h"
 
 #ifdef BATON_SIMULATION
 #include "simulation/settings/behaviour_flags.h"
@@ -148,6 +149,7 @@ Exit run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   using namespace baton::cli;
+  if (argc > 1 && argv[0] == kWatchdogName) return run_watchdog(argv + 1);
   // gRPC would log each failed try; the error that ends the command says it once.
   if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
   try {

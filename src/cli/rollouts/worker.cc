@@ -18,6 +18,7 @@ namespace {
 using Stub = Client::Stub;
 
 constexpr Duration kLookEvery = 200ms;
+constexpr Duration kLongestBackoff = 2s;
 // A rollout that has had no host out for this long is stuck. The planner tries over 100 waiting hosts a second, and
 // a new planner takes some seconds to take over.
 constexpr Duration kLongestStandstill = 15s;
@@ -39,14 +40,15 @@ class Worker {
 
   void run() {
     while (true) {
+      jobs_.remove_if([this](Job& job) { return tend(job); });
       try {
-        jobs_.remove_if([this](Job& job) { return tend(job); });
-        if (jobs_.size() < flags_.parallel && take()) continue;
+        const bool may_take = jobs_.empty() || (jobs_.size() < flags_.parallel && Time::clock::now() >= take_at_);
+        if (may_take && take()) continue;
         if (jobs_.empty() && has_nothing_to_wait_for()) return;
       } catch (const Error& error) {
-        if (error.exit() != Exit::kUnreachable) throw;
-        warn(std::string(error.what()) + ". Trying again");
-        moving_at_ = Time::clock::now();
+        // To exit now would kill the commands that are in the middle of their maintenance.
+        if (error.exit() != Exit::kUnreachable && jobs_.empty()) throw;
+        take_at_ = try_again_after(error);
       }
       std::this_thread::sleep_for(kLookEvery);
     }
@@ -60,7 +62,17 @@ class Worker {
     Time renewed_at;
     std::unique_ptr<Hook> hook;
     std::string report_key = new_key();
+    // The lease is lost, and the command is being killed.
+    bool given_up = false;
+    Time call_at{};
   };
+
+  // Returns when.
+  Time try_again_after(const Error& error) {
+    warn(std::string(error.what()) + ". Trying again");
+    moving_at_ = Time::clock::now();
+    return moving_at_ + std::min(kLongestBackoff, flags_.lease / 16);
+  }
 
   // Controllers' clocks may differ a little, so a command is ended well before its lease.
   Time deadline_after(Time renewed_at) const { return renewed_at + flags_.lease - flags_.lease / 8; }
@@ -90,6 +102,8 @@ class Worker {
   bool tend(Job& job) try {
     moving_at_ = Time::clock::now();
     const std::optional<Hook::Outcome>& outcome = job.hook->outcome();
+    if (job.given_up) return outcome.has_value();
+    if (Time::clock::now() < job.call_at) return false;
     if (!outcome) {
       if (Time::clock::now() - job.renewed_at > flags_.lease / 4) renew(job);
       return false;
@@ -98,9 +112,16 @@ class Worker {
     report(job, outcome->failure);
     return true;
   } catch (const Error& error) {
-    if (error.exit() != Exit::kRefused) throw;
+    // A command runs on within its lease, unless a controller says that the lease is gone.
+    const bool is_lost = error.exit() == Exit::kRefused || error.exit() == Exit::kNotFound;
+    if (error.exit() == Exit::kUnreachable || (!is_lost && !job.hook->outcome())) {
+      job.call_at = try_again_after(error);
+      return false;
+    }
+    job.hook->end();
+    job.given_up = true;
     warn(fmt::format("gave up {}: {}", job.host, error.what()));
-    return true;
+    return false;
   }
 
   void renew(Job& job) {
@@ -138,6 +159,7 @@ class Worker {
   v1::Rollout rollout_;
   std::list<Job> jobs_;
   Time moving_at_ = Time::clock::now();
+  Time take_at_{};
 };
 
 }  // namespace

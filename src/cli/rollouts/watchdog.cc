@@ -1,0 +1,148 @@
+// Finds descendants by their parents in /proc, and knows that none is left when there is no child to wait for.
+#include "cli/rollouts/watchdog.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/timerfd.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <sstream>
+#include <thread>
+#include <vector>
+
+#include "base/descriptor.h"
+
+namespace baton::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Cause = CommandEnd::Cause;
+
+constexpr Duration kLongestRest = 1s;
+constexpr int kCannotExecute = 127;
+
+// Parents come before their children, so that no script sees one step die and goes on to the next.
+std::vector<pid_t> descendants() {
+  std::map<pid_t, std::vector<pid_t>> children;
+  std::error_code error;
+  for (fs::directory_iterator entry("/proc", error); entry != end(entry); entry.increment(error)) {
+    pid_t process = 0;
+    if (!absl::SimpleAtoi(entry->path().filename().native(), &process)) continue;
+    std::string status;
+    std::getline(std::ifstream(entry->path() / "stat"), status, '\0');
+    char state = 0;
+    pid_t parent = 0;
+    if (std::istringstream(status.substr(status.rfind(')') + 1)) >> state >> parent)
+      children[parent].push_back(process);
+  }
+  std::vector<pid_t> found = std::exchange(children[::getpid()], {});
+  for (size_t next = 0; next < found.size(); ++next) {
+    for (const pid_t child : std::exchange(children[found[next]], {})) found.push_back(child);
+  }
+  return found;
+}
+
+bool has_children() {
+  pid_t reaped = 1;
+  while (reaped > 0) reaped = ::waitpid(-1, nullptr, WNOHANG | __WALL);
+  return reaped == 0;
+}
+
+// One that cannot be killed, as under sudo, is waited for.
+void end_descendants() {
+  bool has_said_so = false;
+  for (Duration rest = 1ms; has_children(); rest = std::min(2 * rest, kLongestRest)) {
+    for (const pid_t process : descendants()) {
+      if (::kill(process, SIGKILL) == 0 || errno != EPERM || std::exchange(has_said_so, true)) continue;
+      std::fprintf(stderr, "baton: waiting for process %d, which the command started as another user\n", process);
+    }
+    std::this_thread::sleep_for(rest);
+  }
+}
+
+// False if the worker has hung up, or the time has passed. A lease runs on while this machine is suspended, and so does
+// the timer.
+bool take_deadline(const Descriptor& timer) {
+  Time deadline;
+  if (::recv(kWatchdogSocket, &deadline, sizeof deadline, 0) != sizeof deadline) return false;
+  const Duration left = deadline - Time::clock::now();
+  const itimerspec after{.it_value = {.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()}};
+  return left > 0s && ::timerfd_settime(timer.get(), 0, &after, nullptr) == 0;
+}
+
+// It leads a group, so that its `kill 0` reaches neither of its guards.
+[[noreturn]] void become_shell(char** arguments) {
+  ::setpgid(0, 0);
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::close(kWatchdogSocket);
+  sigset_t none;
+  sigemptyset(&none);
+  ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  ::execv("/bin/sh", arguments);
+  ::_exit(kCannotExecute);
+}
+
+CommandEnd await_shell(pid_t shell, const Descriptor& timer, const Descriptor& signals) {
+  std::array<pollfd, 3> events{{{timer.get(), POLLIN, 0}, {kWatchdogSocket, POLLIN, 0}, {signals.get(), POLLIN, 0}}};
+  while (::poll(events.data(), events.size(), -1) > 0 && events[0].revents == 0) {
+    if (events[1].revents != 0 && !take_deadline(timer)) break;
+    signalfd_siginfo signal{};
+    std::ignore = ::read(signals.get(), &signal, sizeof signal);
+    int status = 0;
+    for (pid_t child = 0; (child = ::waitpid(-1, &status, WNOHANG | WUNTRACED)) > 0;) {
+      // Nothing would ever continue a command that was stopped for using the terminal.
+      const bool is_over = !WIFSTOPPED(status) || WSTOPSIG(status) == SIGTTIN || WSTOPSIG(status) == SIGTTOU;
+      if (child == shell && is_over) return {Cause::kExited, status};
+    }
+  }
+  return {Cause::kTimeIsUp};
+}
+
+CommandEnd run_shell(char** arguments) {
+  // Another pid namespace's /proc would name the wrong processes.
+  std::error_code error;
+  if (fs::read_symlink("/proc/self", error) != std::to_string(::getpid())) return {Cause::kNeverRan, ESRCH};
+  sigset_t child_ended;
+  sigemptyset(&child_ended);
+  sigaddset(&child_ended, SIGCHLD);
+  const Descriptor signals{::signalfd(-1, &child_ended, SFD_CLOEXEC | SFD_NONBLOCK)};
+  const Descriptor timer{::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
+  if (!signals || !timer || ::prctl(PR_SET_CHILD_SUBREAPER, 1) != 0) return {Cause::kNeverRan, errno};
+  if (!take_deadline(timer)) return {Cause::kTimeIsUp};
+  const pid_t shell = ::fork();
+  if (shell < 0) return {Cause::kNeverRan, errno};
+  if (shell == 0) become_shell(arguments);
+  const CommandEnd end = await_shell(shell, timer, signals);
+  ::kill(-shell, SIGKILL);
+  return end;
+}
+
+}  // namespace
+
+int run_watchdog(char** shell_arguments) {
+  ::prctl(PR_SET_NAME, kWatchdogName.data());
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  std::signal(SIGCHLD, SIG_DFL);
+  const pid_t watchdog = ::fork();
+  if (watchdog > 0) {
+    ::waitpid(watchdog, nullptr, WUNTRACED);
+    end_descendants();
+    return 0;
+  }
+  ::setpgid(0, 0);
+  const CommandEnd end = watchdog < 0 ? CommandEnd{Cause::kNeverRan, errno} : run_shell(shell_arguments);
+  end_descendants();
+  ::send(kWatchdogSocket, &end, sizeof end, MSG_NOSIGNAL);
+  return 0;
+}
+
+}  // namespace baton::cli
