@@ -60,6 +60,7 @@ void Receiver::finish(const peer::Finish& finish) {
   if (handover.accelerator() != machine_.accelerator()) {
     throw std::runtime_error("the guest was not started with this host's " + std::string(machine_.accelerator()));
   }
+  machine_.images().require_same(handover.images());
   step_ = handover.step();
   finished_ = true;
   landed_ = std::max(landed_, *finish.stream_ends().rbegin());

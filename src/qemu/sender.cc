@@ -31,6 +31,7 @@ bool is_over(const std::string& status) {
 
 void Sender::watch(hypervisor::Poller& poller) const {
   const Time now = Time::clock::now();
+  if (name_check_) name_check_->watch(poller);
   if (mode_ == Mode::kParking) poller.wake_by(now + kLookWhileParking);
   const bool takes_all = mode_ == Mode::kSaving || mode_ == Mode::kClosing;
   if ((takes_all && socket_) || (read_ && may_receive())) poller.watch(socket_.get());
@@ -42,13 +43,17 @@ void Sender::watch(hypervisor::Poller& poller) const {
 }
 
 void Sender::on_wake() {
+  if (std::optional<NameCheck::Result> result = name_check_ ? name_check_->take_result() : std::nullopt) {
+    images_ = *std::move(result);
+    name_check_.reset();
+  }
   if (mode_ == Mode::kParking && (machine_.is_parked() || !machine_.running())) mode_ = Mode::kPrecopy;
   if (mode_ == Mode::kSaving) {
     continue_switchover();
     receive_unasked();
   }
   if (read_) serve_read();
-  if (mode_ == Mode::kIdle && machine_.running()) {
+  if (!pausing_ && machine_.running()) {
     for (Nic& nic : machine_.nics()) nic.close_recorder();
   }
   if (mode_ != Mode::kClosing) return;
@@ -60,6 +65,7 @@ void Sender::on_wake() {
 
 std::string Sender::trouble() const {
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
+  if (!images_.trouble.empty()) return images_.trouble;
   if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
   if (machine_.migration() == "failed") return "QEMU's migration failed: " + machine_.last_error();
   if (machine_.monitor().silent_since() <= Time::clock::now() - kLongestSilence) {
@@ -71,6 +77,8 @@ std::string Sender::trouble() const {
 }
 
 void Sender::start_streams() {
+  images_ = {};
+  name_check_.emplace(machine_.images());
   stream_.emplace(shared_);
   Descriptor far_end;
   std::tie(socket_, far_end) = hypervisor::socket_pair();
@@ -85,12 +93,20 @@ void Sender::start_streams() {
 }
 
 void Sender::close() {
+  name_check_.reset();
   read_.reset();
   if (mode_ != Mode::kIdle && mode_ != Mode::kClosing) {
     mode_ = Mode::kClosing;
     stream_.reset();
     machine_.monitor().post({.name = "migrate_cancel"});
   }
+  resume();
+}
+
+// Every way out of a pause comes through here, unless the guest leaves.
+void Sender::resume() {
+  pausing_ = false;
+  for (Nic& nic : machine_.nics()) nic.stop_recording();
   machine_.resume();
 }
 
@@ -122,6 +138,7 @@ void Sender::throttle(uint32_t percent) {
 
 void Sender::prepare_to_stop() {
   if (read_) answer_read();
+  pausing_ = true;
   for (Nic& nic : machine_.nics()) nic.open_recorder();
   if (!machine_.is_parked()) mode_ = Mode::kParking;
 }
@@ -222,6 +239,7 @@ std::optional<vm::Stopped> Sender::saved() {
   vm::QemuHandover handover;
   handover.set_accelerator(machine_.accelerator());
   handover.set_step(machine_.history().step());
+  *handover.mutable_images() = images_.identities;
   stopped.set_machine_state(handover.SerializeAsString());
   return stopped;
 }

@@ -11,6 +11,7 @@
 #include "qemu/dirty_estimate.h"
 #include "qemu/machine/machine.h"
 #include "qemu/memory_digest.h"
+#include "qemu/name_check.h"
 #include "qemu/stream.h"
 
 namespace baton::qemu {
@@ -23,10 +24,11 @@ class Sender final : public handover::Sender {
   void on_wake();
 
   bool busy() const override {
-    return !machine_.monitor().idle() || read_ || mode_ == Mode::kParking || mode_ == Mode::kClosing;
+    return !machine_.monitor().idle() || read_ || name_check_ || mode_ == Mode::kParking || mode_ == Mode::kClosing;
   }
   std::vector<uint32_t> hung() const override { return {}; }
   std::string trouble() const override;
+  std::string remedy() const override { return images_.remedy; }
   vm::Devices take_statuses() override { return std::exchange(statuses_, {}); }
   Duration time_to_reach() const override { return {}; }
   // Cancelling a migration and saying `cont` took up to this long in a prototype.
@@ -39,7 +41,7 @@ class Sender final : public handover::Sender {
   Time stop() override;
   void read(const vm::Read& read) override;
   void throttle(uint32_t percent) override;
-  void resume() override { machine_.resume(); }
+  void resume() override;
   void save() override;
   std::optional<vm::Stopped> saved() override;
   void prepare_to_stop() override;
@@ -69,6 +71,11 @@ class Sender final : public handover::Sender {
   const hypervisor::SharedLayout& shared_;
   std::optional<Stream> stream_;
   Mode mode_ = Mode::kIdle;
+  // Each attempt begins with one, and keeps what it found.
+  std::optional<NameCheck> name_check_;
+  NameCheck::Result images_;
+  // From prepare_to_stop() until the pause is called off or undone.
+  bool pausing_ = false;
   // This is closed once the stream has ended.
   Descriptor socket_;
   std::optional<PendingRead> read_;

@@ -13,6 +13,7 @@ class WholeSender final : public handover::Sender {
   bool busy() const override { return machine_.busy() || devices_.busy(); }
   std::vector<uint32_t> hung() const override { return devices_.hung(); }
   std::string trouble() const override { return machine_.trouble(); }
+  std::string remedy() const override { return machine_.remedy(); }
   vm::Devices take_statuses() override;
   Duration time_to_reach() const override { return devices_.time_to_reach(); }
   Duration time_to_resume() const override { return std::max(machine_.time_to_resume(), devices_.time_to_resume()); }

@@ -84,5 +84,26 @@ TEST(Nic, WhatCameDuringThePauseReachesTheDestinationOnceAndInOrder) {
   });
 }
 
+TEST(Nic, APauseThatWasUndoneLeavesNothingToSendAgain) {
+  on_a_bridge([] {
+    Nic source("br0", kGuest);
+    Nic destination("br0", kGuest);
+    while (std::system("test $(bridge link | grep -c forwarding) = 2") != 0) continue;
+    source.announce();
+    source.open_recorder();
+    source.start_recording();
+    for (const char* text : {"in the first pause", "end"}) send_to_guest(text);
+    EXPECT_THAT(heard_by(source, source), ElementsAre("in the first pause"));
+    source.stop_recording();
+    for (const char* text : {"between the pauses", "end"}) send_to_guest(text);
+    EXPECT_THAT(heard_by(source, source), ElementsAre("between the pauses"));
+
+    source.start_recording();
+    for (const char* text : {"in the last pause", "end"}) send_to_guest(text);
+    destination.announce();
+    EXPECT_THAT(heard_by(destination, source), ElementsAre("in the last pause"));
+  });
+}
+
 }  // namespace
 }  // namespace baton::qemu

@@ -71,6 +71,7 @@ void Source::check_backend() {
   if (trouble.empty()) return;
   vm::Event event;
   event.set_failed(std::move(trouble));
+  event.set_remedy(sender_.remedy());
   outbox_.tell(attempt_, std::move(event));
   abandon_attempt();
 }

@@ -281,6 +281,11 @@ void Source::count_undone_pause(Time now) {
 
 // A hung device would hold up any other attempt too. A VM whose device died is started again, with new devices.
 void Source::on_trouble(const vm::Event& event, Actions& actions) {
+  if (!event.remedy().empty()) {
+    cluster::Ending ending = failed_ending(v1::REASON_INCOMPATIBLE, Retry::kUseless, event.failed(), event.remedy());
+    ending.set_blameless(true);
+    return end(std::move(ending), actions);
+  }
   const std::vector<uint32_t> devices(event.faulty_devices().begin(), event.faulty_devices().end());
   const std::string what = event.has_hung() ? name_devices(devices) + " hung" : event.failed();
   cluster::Ending ending = failed_ending(

@@ -17,21 +17,26 @@ void add_memory(CommandLine& command, uint64_t bytes, int file) {
   command.add("-machine", "memory-backend=ram");
 }
 
-void add_images(CommandLine& command, const v1::QemuSettings& settings, const hypervisor::VmArguments& arguments) {
-  const Images images(arguments.image_dir);
-  if (!settings.kernel().empty()) {
-    command.add("-kernel", images.find(settings.kernel()));
-    command.add("-append", settings.command_line());
+void add_disk(CommandLine& command, const ImageFile& image, int number) {
+  nlohmann::json disk = block_device(image);
+  disk["node-name"] = fmt::format("disk{}", number);
+  command.add("-blockdev", disk.dump());
+  // The guest hears of an error. By default QEMU would stop it instead, which also opens the gate.
+  command.add("-device", fmt::format("virtio-blk-pci,drive=disk{0},bootindex={1},werror=report,rerror=report", number,
+                                     number + 1));
+}
+
+// QEMU is given no name, which might lead to another file by the time that it looks.
+void add_images(CommandLine& command, const v1::QemuSettings& settings, std::span<const ImageFile> images) {
+  int disks = 0;
+  for (const ImageFile& image : images) {
+    command.pass(image.descriptor.get());
+    command.names.emplace(image.lasting_path(), image.name);
+    if (image.use == ImageFile::Use::kKernel) command.add("-kernel", image.lasting_path());
+    if (image.use == ImageFile::Use::kInitrd) command.add("-initrd", image.lasting_path());
+    if (image.is_disk()) add_disk(command, image, disks++);
   }
-  if (!settings.initrd().empty()) command.add("-initrd", images.find(settings.initrd()));
-  for (int number = 0; number < settings.disks_size(); ++number) {
-    nlohmann::json disk = images.open_disk(settings.disks(number), arguments.vm);
-    disk["node-name"] = fmt::format("disk{}", number);
-    command.add("-blockdev", disk.dump());
-    // The guest hears of an error. By default QEMU would stop it instead, which also opens the gate.
-    command.add("-device", fmt::format("virtio-blk-pci,drive=disk{0},bootindex={1},werror=report,rerror=report", number,
-                                       number + 1));
-  }
+  if (!settings.kernel().empty()) command.add("-append", settings.command_line());
 }
 
 }  // namespace
@@ -58,7 +63,7 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
     command.add("-device", fmt::format("virtio-net-pci,netdev=nic{},mac={},romfile=", number,
                                        to_string(mac_of(arguments.vm, settings, number))));
   }
-  add_images(command, settings, arguments);
+  add_images(command, settings, attachments.images);
   command.add("-device", "virtio-rng-pci");
   if (incoming) command.add("-incoming", "defer");
   return command;

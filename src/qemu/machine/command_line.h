@@ -2,8 +2,11 @@
 // version.
 #pragma once
 
+#include <span>
+
 #include "baton/v1/spec.pb.h"
 #include "hypervisor/ipc/vm_arguments.h"
+#include "qemu/machine/image_file.h"
 #include "qemu/machine/launch.h"
 
 namespace baton::qemu {
@@ -17,9 +20,10 @@ struct Attachments {
   std::vector<int> taps;
   // Only with compare_memory.
   int memory = -1;
+  std::span<const ImageFile> images;
 };
 
-// The spec must have passed problem_with(). Throws if one of its images cannot be used.
+// The spec must have passed problem_with().
 CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments,
                          const Attachments& attachments, bool incoming);
 

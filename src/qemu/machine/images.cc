@@ -1,4 +1,4 @@
-// Checks an image's place, owner and header before QEMU sees it.
+// Checks each image's users and header before QEMU sees it.
 #include "qemu/machine/images.h"
 
 #include <endian.h>
@@ -32,77 +32,96 @@ struct Qcow2Header {
   }
 };
 
-fs::path owner_link(const fs::path& image) {
-  return image.string() + ".owner";
-}
-
-// The name says what format it is. If the contents did, a guest could rewrite its raw disk to name any file of the
-// host.
-bool check_format(const fs::path& path, const std::string& name) {
-  const bool qcow2 = name.ends_with(".qcow2");
+void check_format(const ImageFile& disk, const ImageUsers& users) {
+  const bool qcow2 = disk.is_qcow2();
   // A guest may write what it likes to its raw disk, and must not make itself impossible to move.
-  if (!qcow2 && fs::is_symlink(owner_link(path))) return false;
-  const Descriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  if (!qcow2 && users.is_written_as_raw(disk)) return;
+  const Descriptor file = disk.open_to_read();
   Qcow2Header header{};
-  if (!file || ::pread(file.get(), &header, sizeof header, 0) < 0) throw_system_error("cannot read image " + name);
+  if (::pread(file.get(), &header, sizeof header, 0) < 0) throw_system_error("cannot read image " + disk.name);
   if (header.is_qcow2() != qcow2) {
     throw std::runtime_error(fmt::format("image {} is {}qcow2; a name must end in .qcow2 exactly if the image is one",
-                                         name, qcow2 ? "not " : ""));
+                                         disk.name, qcow2 ? "not " : ""));
   }
   if (qcow2 && header.names_another_file()) {
     throw std::runtime_error(
-        fmt::format("image {} needs a backing file or a data file; make it whole with qemu-img convert", name));
+        fmt::format("image {} needs a backing file or a data file; make it whole with qemu-img convert", disk.name));
   }
-  return qcow2;
-}
-
-// The VM's claim lets one host at a time run it. This link, which the storage creates only once, extends that to its
-// disk. QEMU's own locks lapse while the VM is stopped or changes hosts.
-void check_owner(const fs::path& path, const v1::QemuDisk& disk, const VmName& vm) {
-  const fs::path link = owner_link(path);
-  if (!disk.read_only() && ::symlink(vm.value.c_str(), link.c_str()) != 0 && errno != EEXIST) {
-    throw_system_error("cannot create " + link.string());
-  }
-  if (disk.read_only() && !fs::is_symlink(link)) return;
-  const std::string owner = fs::read_symlink(link);
-  if (owner == vm.value) return;
-  throw std::runtime_error(fmt::format("image {} belongs to VM {}; use a copy or, if that VM is deleted, remove {}",
-                                       disk.image(), owner, link.string()));
 }
 
 // Without the page cache, no host can read what another has since overwritten. Where a file system cannot do without
 // it, QEMU drops the cache when the guest arrives.
-bool allows_direct_io(const fs::path& path) {
-  return static_cast<bool>(Descriptor{::open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC)});
+bool allows_direct_io(const ImageFile& disk) {
+  return static_cast<bool>(Descriptor{::open(disk.lasting_path().c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC)});
+}
+
+// While QEMU may read a disk, or write it, it has a lock on one byte.
+bool is_locked_by_a_qemu(const ImageFile& disk) {
+  constexpr off_t kReaders = 100;
+  constexpr off_t kWriters = 101;
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  lock.l_start = disk.is_written() ? kWriters : kReaders;
+  lock.l_len = 1;
+  return ::fcntl(disk.open_to_read().get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+bool may_be_open_elsewhere(const ImageFile& image, const ImageUsers& users) {
+  return !image.is_disk() || (is_locked_by_a_qemu(image) && (!image.is_written() || users.is_recorded(image)));
+}
+
+std::shared_ptr<const std::vector<ImageFile>> open_all(const fs::path& folder, const v1::QemuSettings& settings) {
+  using Use = ImageFile::Use;
+  auto files = std::make_shared<std::vector<ImageFile>>();
+  if (!settings.kernel().empty()) files->push_back(ImageFile::open(folder, settings.kernel(), Use::kKernel));
+  if (!settings.initrd().empty()) files->push_back(ImageFile::open(folder, settings.initrd(), Use::kInitrd));
+  for (const v1::QemuDisk& disk : settings.disks()) {
+    files->push_back(ImageFile::open(folder, disk.image(), disk.read_only() ? Use::kReadOnlyDisk : Use::kDisk));
+  }
+  return files;
 }
 
 }  // namespace
 
-fs::path Images::find(const std::string& name) const {
-  std::error_code error;
-  fs::path path = fs::canonical(folder_ / name, error);
-  if (error && error != std::errc::no_such_file_or_directory)
-    throw std::system_error(error, "cannot open image " + name);
-  if (error || !is_regular_file(path)) {
-    throw std::runtime_error(fmt::format("there is no image {} in {}; copy it there", name, folder_.string()));
-  }
-  if (!path.native().starts_with((fs::canonical(folder_) / "").native())) {
-    throw std::runtime_error(
-        fmt::format("image {} is a link that leads out of {}; copy it there", name, folder_.string()));
-  }
-  return path;
+nlohmann::json block_device(const ImageFile& disk) {
+  nlohmann::json options{{"driver", disk.is_qcow2() ? "qcow2" : "raw"},
+                         {"read-only", !disk.is_written()},
+                         {"cache", {{"direct", allows_direct_io(disk)}}},
+                         {"file", {{"driver", "file"}, {"filename", disk.lasting_path()}}}};
+  if (disk.is_qcow2()) options["backing"] = nullptr;
+  return options;
 }
 
-nlohmann::json Images::open_disk(const v1::QemuDisk& disk, const VmName& vm) const {
-  const fs::path path = find(disk.image());
-  const bool qcow2 = check_format(path, disk.image());
-  check_owner(path, disk, vm);
-  nlohmann::json options{{"driver", qcow2 ? "qcow2" : "raw"},
-                         {"read-only", disk.read_only()},
-                         {"cache", {{"direct", allows_direct_io(path)}}},
-                         {"file", {{"driver", "file"}, {"filename", path.string()}}}};
-  if (qcow2) options["backing"] = nullptr;
-  return options;
+Images::Images(fs::path folder, const VmName& vm, const v1::QemuSettings& settings, bool incoming)
+    : folder_(std::move(folder)),
+      incoming_(incoming),
+      users_(fs::weakly_canonical(folder_), vm),
+      files_(open_all(fs::weakly_canonical(folder_), settings)) {
+  for (const ImageFile& image : *files_) {
+    if (incoming) {
+      arrivals_.push_back({image.identity(), may_be_open_elsewhere(image, users_)});
+    } else if (const std::string conflict = users_.conflict_over(image); !conflict.empty()) {
+      throw std::runtime_error(conflict);
+    }
+    if (image.is_disk()) check_format(image, users_);
+  }
+}
+
+void Images::take() {
+  if (!incoming_) users_.record(*files_);
+  taken_ = true;
+}
+
+void Images::require_same(const FileIdentities& sources) const {
+  for (int number = 0; number < std::ssize(arrivals_); ++number) {
+    const Arrival& here = arrivals_[number];
+    if (sources.empty() && here.may_be_the_sources) continue;
+    if (number < sources.size() && is_same_file(sources[number], here.identity)) continue;
+    throw std::runtime_error(fmt::format(
+        "image {} is not the file that the guest has open on its source; put that file back under its name, and check "
+        "that both hosts mount the same folder{}",
+        files_->at(number).name, sources.empty() ? " and see each other's locks" : ""));
+  }
 }
 
 }  // namespace baton::qemu

@@ -1,25 +1,53 @@
-// The files that a spec may have QEMU open: those in one folder of the storage that the hosts share.
+// The files that a guest has open, all from one folder of the storage that the hosts share.
+//
+// A guest that boots may have those that no other VM's use rules out. A guest that arrives may have only the very files
+// that it had on its source, whatever has become of their names.
 #pragma once
 
-#include <filesystem>
+#include <memory>
 #include <nlohmann/json.hpp>
 
-#include "base/ids.h"
 #include "baton/v1/qemu.pb.h"
+#include "qemu/machine/image_users.h"
 
 namespace baton::qemu {
 
-// Each throws, and says what to do, if the image is missing or must not be used.
+using FileIdentities = google::protobuf::RepeatedPtrField<vm::FileIdentity>;
+
+// QEMU's BlockdevOptions for a disk.
+nlohmann::json block_device(const ImageFile& disk);
+
 class Images {
  public:
-  explicit Images(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  // Throws, and says what to do, if one is missing or must not be used. It changes nothing on the storage.
+  Images(std::filesystem::path folder, const VmName& vm, const v1::QemuSettings& settings, bool incoming);
 
-  std::filesystem::path find(const std::string& name) const;
-  // QEMU's BlockdevOptions. An image that is written becomes that VM's, and no other VM can use it from then on.
-  nlohmann::json open_disk(const v1::QemuDisk& disk, const VmName& vm) const;
+  const std::filesystem::path& folder() const { return folder_; }
+  // The kernel, the initrd, and then the disks. Other threads may keep them.
+  const std::shared_ptr<const std::vector<ImageFile>>& files() const { return files_; }
+
+  // Once QEMU has opened and locked them all, so that a start which fails leaves no record. It throws if another VM was
+  // quicker. The guest must not run before they are taken.
+  void take();
+  bool taken() const { return taken_; }
+
+  // On a destination: throws unless they are the files that the source has. It does not ask the storage.
+  void require_same(const FileIdentities& sources) const;
 
  private:
+  // What a destination saw of a file as it opened it.
+  struct Arrival {
+    vm::FileIdentity identity;
+    // For a source that is too old to say which files it has: nothing shows that this is not one of them.
+    bool may_be_the_sources = false;
+  };
+
   const std::filesystem::path folder_;
+  const bool incoming_;
+  const ImageUsers users_;
+  const std::shared_ptr<const std::vector<ImageFile>> files_;
+  std::vector<Arrival> arrivals_;
+  bool taken_ = false;
 };
 
 }  // namespace baton::qemu

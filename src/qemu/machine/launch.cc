@@ -1,6 +1,7 @@
 // Forks QEMU, and keeps the end of what it says.
 #include "qemu/machine/launch.h"
 
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/prctl.h>
@@ -46,7 +47,7 @@ CommandLine bare_qemu(bool kvm) {
   return command;
 }
 
-Process::Process(CommandLine command) {
+Process::Process(CommandLine command) : names_(command.names) {
   Descriptor their_monitor;
   Descriptor their_errors;
   std::tie(monitor_, their_monitor) = hypervisor::socket_pair();
@@ -72,6 +73,7 @@ std::string Process::read_errors() {
   const ssize_t length = errors_ ? ::recv(errors_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT) : -1;
   if (length == 0) errors_ = {};
   std::string text(bytes.data(), std::max<ssize_t>(length, 0));
+  absl::StrReplaceAll(names_, &text);
   recent_errors_ += text;
   recent_errors_.erase(0, recent_errors_.size() - std::min(recent_errors_.size(), bytes.size()));
   return text;

@@ -1,6 +1,7 @@
 // QEMU's process.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,8 @@ struct CommandLine {
   std::vector<std::string> words;
   // Those that the words name by number.
   std::vector<int> descriptors;
+  // By a path among the words: what people know that file as.
+  std::map<std::string, std::string> names;
 
   void add(std::string flag, std::string value) { words.insert(words.end(), {std::move(flag), std::move(value)}); }
   // Has QEMU inherit it, and returns its number.
@@ -41,6 +44,7 @@ class Process {
   std::string describe_exit();
 
  private:
+  const std::map<std::string, std::string> names_;
   pid_t pid_ = 0;
   Descriptor monitor_;
   Descriptor errors_;

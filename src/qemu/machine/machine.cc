@@ -82,6 +82,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
       console_(arguments.run_dir / arguments.vm.value),
       nics_(nics_for(arguments.vm, spec_.qemu())),
       memory_(memory_for(spec_)),
+      images_(arguments.image_dir, arguments.vm, spec_.qemu(), incoming),
       process_(command_line(device_port, incoming)),
       monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)) {
   const auto on_vcpus = [this](const nlohmann::json& vcpus) {
@@ -90,6 +91,8 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
     throttle_.set_threads({threads.begin(), threads.end()});
     // They have inherited the agent's short turns.
     for (const pid_t thread : threads) set_haste(Haste::kNone, thread);
+    // QEMU answers only once it has built the whole machine.
+    images_.take();
   };
   monitor_.post({.name = "migrate-set-capabilities", .arguments = capabilities()});
   monitor_.post({.name = "migrate-set-parameters", .arguments = parameters()});
@@ -98,6 +101,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
 
 CommandLine Machine::command_line(int device_port, bool incoming) const {
   Attachments attachments{.console = console_.far_end(), .device_port = device_port, .memory = memory_.get()};
+  attachments.images = *images_.files();
   for (const Nic& nic : nics_) attachments.taps.push_back(nic.tap());
   return qemu::command_line(spec_, arguments_, attachments, incoming);
 }
@@ -108,7 +112,8 @@ void Machine::watch(hypervisor::Poller& poller) const {
   console_.watch(poller);
   throttle_.watch(poller);
   for (const Nic& nic : nics_) nic.watch(poller);
-  if (should_run_ && !running() && !continuing_) poller.wake_by(std::max(continue_at_, Time::clock::now()));
+  if (should_run_ && images_.taken() && !running() && !continuing_)
+    poller.wake_by(std::max(continue_at_, Time::clock::now()));
   poller.wake_by(guest_announces_at_);
   if (running()) poller.wake_by(press_power_button_at_);
 }
@@ -153,7 +158,7 @@ void Machine::have_guest_announce() {
 }
 
 void Machine::keep_running() {
-  if (!should_run_ || running() || continuing_ || Time::clock::now() < continue_at_) return;
+  if (!should_run_ || !images_.taken() || running() || continuing_ || Time::clock::now() < continue_at_) return;
   continuing_ = true;
   const auto on_return = [this](const nlohmann::json&) {
     continuing_ = false;

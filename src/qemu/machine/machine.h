@@ -5,6 +5,7 @@
 #include "hypervisor/ipc/poller.h"
 #include "hypervisor/ipc/vm_arguments.h"
 #include "qemu/machine/console.h"
+#include "qemu/machine/images.h"
 #include "qemu/machine/launch.h"
 #include "qemu/machine/monitor.h"
 #include "qemu/machine/run_history.h"
@@ -28,6 +29,7 @@ class Machine {
   const char* accelerator() const { return arguments_.features.contains(kKvm) ? kKvm : kEmulation; }
   // The file of the guest's memory. Only with compare_memory.
   const Descriptor& memory() const { return memory_; }
+  const Images& images() const { return images_; }
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }
   std::vector<Nic>& nics() { return nics_; }
@@ -78,6 +80,7 @@ class Machine {
   Console console_;
   std::vector<Nic> nics_;
   Descriptor memory_;
+  Images images_;
   Process process_;
   Monitor monitor_;
   Throttle throttle_;

@@ -113,6 +113,10 @@ void Nic::open_recorder() {
 
 void Nic::close_recorder() {
   recorder_ = {};
+  stop_recording();
+}
+
+void Nic::stop_recording() {
   recording_ = runs_elsewhere_ = false;
   frames_ = {};
   recorded_bytes_ = 0;

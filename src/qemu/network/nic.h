@@ -33,6 +33,8 @@ class Nic {
   void close_recorder();
   // The guest is about to stop, so it has had every frame so far.
   void start_recording();
+  // The guest is to run here again, and will take those frames from its tap.
+  void stop_recording();
   void watch(hypervisor::Poller& poller) const;
   void on_wake(const hypervisor::Poller& poller);
 

@@ -1,0 +1,45 @@
+// One file that a spec has QEMU open. Its name is looked up once, and may lead to another file from then on.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/descriptor.h"
+#include "baton/vm.pb.h"
+
+namespace baton::qemu {
+
+bool is_same_file(const vm::FileIdentity& left, const vm::FileIdentity& right);
+// Of the file that the path leads to now, if any. Throws if the storage cannot say.
+std::optional<vm::FileIdentity> identity_at(const std::filesystem::path& path);
+
+struct ImageFile {
+  enum class Use { kKernel, kInitrd, kReadOnlyDisk, kDisk };
+
+  // Throws, and says what to do, unless the name leads to a file within the folder, whose path is canonical.
+  static ImageFile open(const std::filesystem::path& folder, const std::string& name, Use use);
+
+  bool is_disk() const { return use >= Use::kReadOnlyDisk; }
+  bool is_written() const { return use == Use::kDisk; }
+  // The name says what format it is. If the contents did, a guest could rewrite its raw disk to name any file of the
+  // host.
+  bool is_qcow2() const { return is_disk() && name.ends_with(".qcow2"); }
+  // It leads to this very file, in this process and in any that inherits the descriptor.
+  std::string lasting_path() const { return "/proc/self/fd/" + std::to_string(descriptor.get()); }
+
+  // It asks the storage, since overlayfs makes a file anew when it is first written. Empty if the file is gone.
+  vm::FileIdentity identity() const;
+  // These throw if the storage fails.
+  bool has_hard_links() const;
+  Descriptor open_to_read() const;
+
+  // As the spec has it; and where that led, with no link left in it.
+  std::string name;
+  std::filesystem::path path;
+  Use use;
+  // With O_PATH, so that closing it never waits for the storage.
+  Descriptor descriptor;
+  vm::FileIdentity first_identity;
+};
+
+}  // namespace baton::qemu

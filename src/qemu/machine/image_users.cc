@@ -1,0 +1,155 @@
+// A VM first writes its records and then looks for others', so of two that race at least one sees the other.
+#include "qemu/machine/image_users.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include "base/system_error.h"
+
+namespace baton::qemu {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kOwner = ".owner";
+constexpr const char* kReaders = ".readers";
+// No image's name begins with a dot.
+constexpr const char* kIndex = ".files";
+
+// Empty if there is no such link.
+std::string target_of(const fs::path& link) {
+  return fs::is_symlink(link) ? fs::read_symlink(link) : "";
+}
+
+// Where hosts cannot write, no VM can become an owner, so a reader needs no record.
+bool means_read_only(int error) {
+  return error == EROFS || error == EACCES || error == EPERM;
+}
+
+// It has its parent's permissions from the start, since agents' user ids may differ between hosts.
+bool make_folder(const fs::path& folder) {
+  const auto mode = static_cast<mode_t>(fs::status(folder.parent_path()).permissions());
+  const mode_t mask = ::umask(0);
+  const bool exists = ::mkdir(folder.c_str(), mode) == 0 || errno == EEXIST;
+  ::umask(mask);
+  return exists;
+}
+
+// The names that have records, and that lead to this file. Nothing but a search can find a file's hard links.
+void add_recorded_names(const fs::path& folder, const vm::FileIdentity& file, std::set<fs::path>& names) {
+  fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied);
+  for (; entry != end(entry); ++entry) {
+    fs::path name = entry->path();
+    if (name.filename() == kIndex || name.extension() == kReaders) entry.disable_recursion_pending();
+    if (name.extension() != kOwner && name.extension() != kReaders) continue;
+    const std::optional<vm::FileIdentity> found = identity_at(name.replace_extension());
+    if (found && is_same_file(*found, file)) names.insert(name);
+  }
+}
+
+}  // namespace
+
+fs::path ImageUsers::record_of(const ImageFile& image) const {
+  return image.path.string() + (image.is_written() ? kOwner : fmt::format("{}/{}", kReaders, vm_.value));
+}
+
+fs::path ImageUsers::index_of(const ImageFile& image) const {
+  const vm::FileIdentity file = image.identity();
+  return folder_ / kIndex / fmt::format("{}-{}", file.inode(), file.born_ns());
+}
+
+std::optional<ImageUsers::LastUse> ImageUsers::last_use_of(const ImageFile& image) const {
+  const std::string target = target_of(index_of(image));
+  if (target.empty()) return std::nullopt;
+  return LastUse{target.starts_with("qcow2:"), folder_ / target.substr(target.find(':') + 1)};
+}
+
+bool ImageUsers::is_recorded(const ImageFile& image) const {
+  return image.is_written() ? target_of(record_of(image)) == vm_.value : fs::exists(record_of(image));
+}
+
+bool ImageUsers::is_written_as_raw(const ImageFile& image) const {
+  if (!fs::is_symlink(image.path.string() + kOwner) || image.path.extension() == ".qcow2") return false;
+  const std::optional<LastUse> last = last_use_of(image);
+  return !last || !last->as_qcow2;
+}
+
+// Those under which the file may have records.
+std::set<fs::path> ImageUsers::names_of(const ImageFile& image) const {
+  const vm::FileIdentity file = image.identity();
+  std::set<fs::path> names{image.path};
+  // A file that is not in the index may have been moved, and a link left in its place.
+  if (!is_recorded(image)) names.insert(folder_ / image.name);
+  // If another file has taken its last name, the records there are that file's now.
+  if (const auto last = last_use_of(image); last && is_same_file(identity_at(last->path).value_or(file), file)) {
+    names.insert(last->path);
+  }
+  if (image.has_hard_links()) add_recorded_names(folder_, file, names);
+  return names;
+}
+
+std::string ImageUsers::conflict_over(const ImageFile& image) const {
+  for (const fs::path& name : names_of(image)) {
+    const std::string link = name.string() + kOwner;
+    if (const std::string owner = target_of(link); !owner.empty() && owner != vm_.value) {
+      return fmt::format("image {} belongs to VM {}; use a copy or, if that VM is deleted, remove {}", image.name,
+                         owner, link);
+    }
+    const fs::path readers = name.string() + kReaders;
+    if (!image.is_written() || !fs::is_directory(readers)) continue;
+    for (const fs::directory_entry& reader : fs::directory_iterator(readers)) {
+      if (reader.path().filename() == vm_.value) continue;
+      return fmt::format(
+          "image {} is read by VM {}, so no other may write it; add ,readonly, use a copy or, if that VM is deleted, "
+          "remove {}",
+          image.name, reader.path().filename().string(), reader.path().string());
+    }
+  }
+  return "";
+}
+
+// Returns whether it has made a new one.
+bool ImageUsers::add_record(const ImageFile& image) const {
+  const fs::path record = record_of(image);
+  const bool made = image.is_written()
+                        ? ::symlink(vm_.value.c_str(), record.c_str()) == 0
+                        : make_folder(record.parent_path()) &&
+                              Descriptor{::open(record.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)};
+  if (made) {
+    ::fsync(Descriptor{::open(record.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)}.get());
+    return true;
+  }
+  const int error = errno;
+  if (image.is_written() ? error == EEXIST && fs::is_symlink(record) : error == EEXIST || means_read_only(error)) {
+    return false;
+  }
+  throw_system_error("cannot create " + record.string(), error);
+}
+
+void ImageUsers::add_to_index(const ImageFile& image) const {
+  const fs::path link = index_of(image);
+  const std::string target = (image.is_qcow2() ? "qcow2:" : "raw:") + image.path.lexically_relative(folder_).string();
+  if (target_of(link) == target) return;
+  ::unlink(link.c_str());
+  if (make_folder(link.parent_path()) && ::symlink(target.c_str(), link.c_str()) == 0) return;
+  // Storage that is full must not keep a guest from the disk that it already has.
+  const bool is_full = errno == ENOSPC || errno == EDQUOT;
+  if (errno != EEXIST && !is_full && !means_read_only(errno)) throw_system_error("cannot create " + link.string());
+}
+
+void ImageUsers::record(std::span<const ImageFile> images) const {
+  std::vector<fs::path> added;
+  try {
+    for (const ImageFile& image : images) {
+      if (add_record(image)) added.push_back(record_of(image));
+      if (const std::string conflict = conflict_over(image); !conflict.empty()) throw std::runtime_error(conflict);
+    }
+    for (const ImageFile& image : images) add_to_index(image);
+  } catch (const std::exception&) {
+    for (const fs::path& record : added) ::unlink(record.c_str());
+    throw;
+  }
+}
+
+}  // namespace baton::qemu

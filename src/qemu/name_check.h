@@ -1,0 +1,33 @@
+// Asks the storage which files a guest has open, and whether their names still lead to them. If one does not, no
+// destination can have opened that file, and the attempt ends before the guest has been disturbed.
+#pragma once
+
+#include <future>
+
+#include "hypervisor/ipc/poller.h"
+#include "qemu/machine/images.h"
+
+namespace baton::qemu {
+
+// The storage may hang, so a thread does the asking, and is left behind if its answer is no longer wanted.
+class NameCheck {
+ public:
+  struct Result {
+    FileIdentities identities;
+    // As in handover::Sender.
+    std::string trouble;
+    std::string remedy;
+  };
+
+  explicit NameCheck(const Images& images);
+
+  void watch(hypervisor::Poller& poller) const;
+  // Nothing until it is done. The result is given only once.
+  std::optional<Result> take_result();
+
+ private:
+  const Time began_ = Time::clock::now();
+  std::future<Result> result_;
+};
+
+}  // namespace baton::qemu

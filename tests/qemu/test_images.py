@@ -1,0 +1,215 @@
+"""An image is a file, whatever becomes of its names."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import stat
+from pathlib import Path
+
+import pytest
+from support.cluster import PROGRAMS, eventually
+from support.real_guests import Guest, fill_with_images, qemu_img
+from support.releases import needs_release, programs_of
+
+PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
+EVERY_KIND = ("--kernel", "kernel", "--initrd", "initrd", "--disk", "db.raw", "--disk", "shared.raw,readonly")
+ANOTHER_FILE = "is not the file that the guest has open on its source"
+
+
+@pytest.fixture
+def images(tmp_path):
+    folder = tmp_path / "images"
+    folder.mkdir()
+    for name in ("db.raw", "shared.raw"):
+        (folder / name).write_bytes(bytes(2**20))
+    return fill_with_images(folder)
+
+
+@pytest.fixture
+def cluster(images, start_cluster):
+    return start_cluster("--images", images, "--hosts", 2)
+
+
+def create(cluster, name, *flags):
+    cluster.run("vm", "create", name, "--on", "host-0", "--memory", "128MiB", *flags)
+
+
+def create_stopped(cluster, name, *flags):
+    create(cluster, name, *flags)
+    cluster.run("vm", "stop", name, "--force")
+
+
+def refusal(cluster, name, *flags):
+    create(cluster, name, *flags, "--no-wait")
+    why = cluster.await_state("vm", name, "FAILED", "RUNNING").get("waiting_for", "")
+    cluster.run("vm", "delete", name)
+    return why
+
+
+def replace_with_a_copy(image):
+    """Returns the name that the file has now."""
+    kept = image.rename(f"{image}.kept")
+    shutil.copy(kept, image)
+    return kept
+
+
+def await_refusal_by_host_1(cluster, vm):
+    """The guest must run on in the same QEMU."""
+    guest, log = Guest.existing(cluster, vm), cluster.dir / "host-1/log"
+    qemus, refusals = guest.qemu_pids(), log.read_text().count(ANOTHER_FILE)
+    name = cluster.json("migrate", vm, "--to", "host-1", "--no-wait", *PATIENT)["name"]
+    has_ended = lambda: log.read_text().count(ANOTHER_FILE) > refusals or cluster.host_of(vm) != "host-0"
+    eventually(has_ended, "an attempt to end")
+    cluster.run("migration", "cancel", name, status=None)
+    assert cluster.host_of(vm) == "host-0"
+    cluster.await_state("migration", name, "FAILED", "CANCELLED")
+    eventually(lambda: guest.qemu_pids() == qemus, "only the first QEMU to be left")
+
+
+@pytest.mark.parametrize("name", ["kernel", "initrd", "db.raw", "shared.raw"])
+def test_a_guest_does_not_move_while_a_name_leads_to_another_file(cluster, images, name):
+    create(cluster, "db", *EVERY_KIND)
+    kept = replace_with_a_copy(images / name)
+    refused = cluster.json("migrate", "db", *PATIENT, status=1)
+    assert f"image {name} is no longer the file" in refused["failure"]["detail"]
+    assert "put that file back" in refused["failure"]["advice"]
+    kept.rename(images / name)
+    cluster.run("migrate", "db", *PATIENT)
+    cluster.run("migrate", "db", *PATIENT)
+
+
+def test_a_refused_arrival_takes_no_disk(cluster, images):
+    (images / "link.raw").symlink_to("db.raw")
+    create(cluster, "db", "--disk", "link.raw")
+    (images / "link.raw").unlink()
+    (images / "link.raw").symlink_to("shared.raw")
+    cluster.run("migrate", "db", *PATIENT, status=1)
+    create(cluster, "other", "--disk", "shared.raw")
+
+
+def test_a_guest_does_not_move_to_a_host_where_the_name_is_another_files(cluster, images, tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("mounting needs root")
+    create(cluster, "db", "--disk", "db.raw")
+    shutil.copytree(images, tmp_path / "copy", symlinks=True)
+    script = f'mount --bind {tmp_path}/copy {images} && exec "$@"'
+    run_agent_as(
+        cluster, "host-1", shutil.which("unshare"), "--mount", "sh", "-c", script, "sh", PROGRAMS / "baton-host"
+    )
+    await_refusal_by_host_1(cluster, "db")
+
+
+def test_qemu_opens_the_file_that_was_checked_though_its_name_changes_and_changes_back(cluster, images, tmp_path):
+    # Its name is another file's from just before the destination's QEMU starts, until that has a disk open.
+    (tmp_path / "qemu-system-x86_64").write_text(
+        f"""#!/bin/bash
+        if [[ "$*" == *-incoming* ]] && cd {images} && mkdir once; then
+            mv db.raw kept.raw && cp kept.raw db.raw
+        fi
+        exec {shutil.which("qemu-system-x86_64")} "$@"
+        """
+    )
+    (tmp_path / "qemu-system-x86_64").chmod(0o755)
+    cluster.restart("host-1", environment={"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+    create(cluster, "db", "--disk", "db.raw")
+    guest = Guest.existing(cluster, "db")
+    [source], [keeper] = guest.qemu_pids(), keepers_on(cluster, "host-0")
+    os.kill(keeper, signal.SIGSTOP)
+    name = cluster.json("migrate", "db", "--no-wait", *PATIENT)["name"]
+    eventually(lambda: any(disks_of(pid) for pid in guest.qemu_pids() if pid != source), "the disk to be opened")
+    (images / "kept.raw").rename(images / "db.raw")
+    os.kill(keeper, signal.SIGCONT)
+    cluster.await_state("migration", name, "COMPLETED")
+    [destination] = set(guest.qemu_pids()) - {source}
+    assert disks_of(destination) == {(images / "db.raw").stat().st_ino}
+
+
+def keepers_on(cluster, host):
+    return [pid for pid, command in cluster.processes(host).items() if command[0].endswith("baton-qemu")]
+
+
+def disks_of(pid):
+    """The inodes of the raw disks that the process has really opened."""
+    inodes = set()
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if ".raw" in os.readlink(link) and link.lstat().st_mode & stat.S_IRUSR:
+                inodes.add(link.stat().st_ino)
+    return inodes
+
+
+def run_agent_as(cluster, host, *words):
+    cluster.kill(host, signal.SIGTERM)
+    state = json.loads((cluster.dir / "cluster.json").read_text())
+    next(each for each in state["programs"] if each["name"] == host)["command"][:1] = map(str, words)
+    (cluster.dir / "cluster.json").write_text(json.dumps(state))
+    cluster.start(host)
+
+
+@needs_release("0ce8a3db")
+@pytest.mark.parametrize("name", ["db.raw", "shared.raw"])
+def test_a_guest_of_the_last_release_moves_only_onto_its_own_disks(cluster, images, name):
+    run_agent_as(cluster, "host-0", programs_of("0ce8a3db") / "baton-host")
+    create(cluster, "db", *EVERY_KIND)
+    run_agent_as(cluster, "host-0", PROGRAMS / "baton-host")
+    kept = replace_with_a_copy(images / name)
+    await_refusal_by_host_1(cluster, "db")
+    kept.rename(images / name)
+    cluster.run("migrate", "db", *PATIENT)
+    cluster.run("vm", "restart", "db")
+
+
+def moved_with_a_link_left(old, new):
+    old.rename(new)
+    old.symlink_to(new.name)
+
+
+@pytest.mark.parametrize("give_name", [os.link, os.symlink, os.rename, moved_with_a_link_left])
+def test_a_stopped_guests_disk_is_its_own_under_any_name(cluster, images, give_name):
+    create_stopped(cluster, "db", "--disk", "db.raw")
+    give_name(images / "db.raw", images / "other.raw")
+    for flags in (("--disk", "other.raw"), ("--disk", "other.raw,readonly"), ("--kernel", "other.raw")):
+        assert "belongs to VM db" in refusal(cluster, "other", *flags)
+    (images / "db.raw.owner").unlink()
+    create(cluster, "other", "--disk", "other.raw")
+
+
+def test_an_owner_link_of_the_last_release_covers_hard_links_and_still_lets_its_guest_start(cluster, images):
+    (images / "db.raw.owner").symlink_to("db")
+    (images / "backup").mkdir()
+    os.link(images / "db.raw", images / "backup/db.raw")
+    assert "belongs to VM db" in refusal(cluster, "other", "--disk", "backup/db.raw")
+    create(cluster, "db", "--disk", "db.raw")
+    cluster.run("migrate", "db", *PATIENT)
+
+
+def test_what_a_stopped_guest_reads_no_other_may_write(cluster, images):
+    create_stopped(cluster, "web", *EVERY_KIND)
+    for name in ("kernel", "initrd", "shared.raw"):
+        assert "is read by VM web" in refusal(cluster, "typo", "--disk", name)
+    cluster.run("vm", "start", "web")
+    cluster.run("vm", "delete", "web")
+    (images / "shared.raw.readers/web").unlink()
+    create(cluster, "writer", "--disk", "shared.raw")
+
+
+def test_a_start_that_fails_changes_nothing(cluster, images):
+    (images / "text").write_text("not a kernel")
+    (images / "same.raw").symlink_to("db.raw")
+    before = sorted(images.rglob("*"))
+    assert "no image missing.raw" in refusal(cluster, "db", "--disk", "db.raw", "--disk", "missing.raw")
+    assert "QEMU has exited" in refusal(cluster, "db", "--disk", "db.raw", "--kernel", "text")
+    assert "[same.raw]" in refusal(cluster, "db", "--disk", "db.raw", "--disk", "same.raw")
+    assert sorted(images.rglob("*")) == before
+
+
+@pytest.mark.parametrize("file", ["db.qcow2", "blob"])
+def test_a_qcow2_disk_is_not_opened_raw_through_a_link(cluster, images, file):
+    qemu_img("create", "-f", "qcow2", images / file, "8M")
+    for link in ("link.qcow2", "link.raw"):
+        (images / link).symlink_to(file)
+    create(cluster, "db", "--disk", "link.qcow2")
+    cluster.run("vm", "delete", "db")
+    assert "must end in .qcow2" in refusal(cluster, "db", "--disk", "link.raw")
