@@ -101,33 +101,18 @@ def test_a_guest_does_not_move_to_a_host_where_the_name_is_another_files(cluster
     await_refusal_by_host_1(cluster, "db")
 
 
-def test_qemu_opens_the_file_that_was_checked_though_its_name_changes_and_changes_back(cluster, images, tmp_path):
-    # Its name is another file's from just before the destination's QEMU starts, until that has a disk open.
-    (tmp_path / "qemu-system-x86_64").write_text(
-        f"""#!/bin/bash
-        if [[ "$*" == *-incoming* ]] && cd {images} && mkdir once; then
-            mv db.raw kept.raw && cp kept.raw db.raw
-        fi
-        exec {shutil.which("qemu-system-x86_64")} "$@"
-        """
-    )
-    (tmp_path / "qemu-system-x86_64").chmod(0o755)
+def test_a_name_that_changes_and_changes_back_misleads_nobody(cluster, images, tmp_path):
+    # The name is put right as the destination starts QEMU: after it has looked the name up, and before the source does.
+    qemu = tmp_path / "qemu-system-x86_64"
+    qemu.write_text(f'#!/bin/bash\nmv {images}/db.raw{{.kept,}} 2>/dev/null\nexec {shutil.which(qemu.name)} "$@"\n')
+    qemu.chmod(0o755)
     cluster.restart("host-1", environment={"PATH": f"{tmp_path}:{os.environ['PATH']}"})
     create(cluster, "db", "--disk", "db.raw")
     guest = Guest.existing(cluster, "db")
-    [source], [keeper] = guest.qemu_pids(), keepers_on(cluster, "host-0")
-    os.kill(keeper, signal.SIGSTOP)
-    name = cluster.json("migrate", "db", "--no-wait", *PATIENT)["name"]
-    eventually(lambda: any(disks_of(pid) for pid in guest.qemu_pids() if pid != source), "the disk to be opened")
-    (images / "kept.raw").rename(images / "db.raw")
-    os.kill(keeper, signal.SIGCONT)
-    cluster.await_state("migration", name, "COMPLETED")
+    [source], disk = guest.qemu_pids(), replace_with_a_copy(images / "db.raw").stat().st_ino
+    cluster.run("migrate", "db", *PATIENT)
     [destination] = set(guest.qemu_pids()) - {source}
-    assert disks_of(destination) == {(images / "db.raw").stat().st_ino}
-
-
-def keepers_on(cluster, host):
-    return [pid for pid, command in cluster.processes(host).items() if command[0].endswith("baton-qemu")]
+    assert disks_of(destination) == {disk} and ANOTHER_FILE in (cluster.dir / "host-1/log").read_text()
 
 
 def disks_of(pid):
