@@ -69,6 +69,7 @@ void Claimant::on_process_ended() {
 void Claimant::start_over() {
   ++question_;
   current_ = current_ && holds();
+  read_afresh_ = false;
   stale_ = false;
   slow_at_ = kNever;
   retry_ = {};
@@ -175,7 +176,7 @@ void Claimant::on_newest(const Result& result) {
   }
   if (std::exchange(number_, result.number) != result.number) ended_.clear();
   newest_ = std::move(claim);
-  current_ = true;
+  current_ = read_afresh_ = true;
   read_at_ = kNever;
 }
 
@@ -224,7 +225,7 @@ void Claimant::prove_ended(const Holder& holder) {
       then([this, asked = question_, token = holder.token()](std::optional<cluster::ClaimObstacle> obstacle) {
         if (!obstacle) return ended_.push_back(token);
         current_ = false;
-        if (asked == question_) on_obstacle(std::move(*obstacle));
+        if (asked == question_ && read_afresh_) on_obstacle(std::move(*obstacle));
       }));
 }
 

@@ -100,6 +100,8 @@ class Claimant {
   claims::Claim newest_;
   // That claim is recent enough to act on.
   bool current_ = false;
+  // It was read for the present question. One that is only remembered may have been followed by another host's.
+  bool read_afresh_ = false;
   // When it was read; kNever until the next `advance`.
   Time read_at_{};
   // The next claim, while it is unknown whether that was created. It is never abandoned, since it could appear later.

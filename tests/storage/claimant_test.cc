@@ -129,6 +129,18 @@ TEST_F(ClaimantTest, ARunThatAdoptsTheProcessAnswersForItFromThenOn) {
   EXPECT_TRUE(b.try_to(Need::kStart));
 }
 
+TEST_F(ClaimantTest, ASourceIsNotRefusedOverAClaimThatItOnlyRemembers) {
+  const claims::Holder receiver = share();
+  Host next{files, {.name = "b", .run = 21, .adopted = {"db"}}, 2};
+  ASSERT_TRUE(next.try_to(Need::kRun));
+  next.lose_process();
+  do {
+    a.claimant.advance(a.now, Need::kResume, receiver);
+    EXPECT_EQ(a.claimant.obstacle().why(), "");
+  } while (a.storage.answer_one());
+  EXPECT_TRUE(a.claimant.is_stale());
+}
+
 TEST_F(ClaimantTest, AHostThatIsRenamedKeepsItsVm) {
   Host renamed{files, {.name = "new", .adopted = {"db"}, .boot = "a", .hidden_lock_id = 1}, 1};
   EXPECT_FALSE(renamed.try_to(Need::kRun));
