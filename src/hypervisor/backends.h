@@ -5,12 +5,15 @@
 #include <set>
 #include <string>
 
+#include "base/units.h"
 #include "baton/v1/spec.pb.h"
 
 namespace baton::hypervisor {
 
 inline constexpr const char* kSimulatedBackend = "simulated";
 inline constexpr const char* kQemuBackend = "qemu";
+// Flushing its disks may take QEMU a while, but an attempt should not wait for one that hangs.
+inline constexpr Duration kLongestSilenceOfQemu = 20s;
 
 inline std::string backend_of(const v1::VmSpec& spec) {
   return spec.backend().empty() ? kSimulatedBackend : spec.backend();

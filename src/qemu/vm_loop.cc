@@ -95,37 +95,37 @@ bool VmLoop::serve_agent() {
   if (agent_.take_successor()) handover_.on_new_agent();
   for (vm::Command command; agent_.take(command);) {
     if (command.has_die()) std::raise(SIGKILL);
+    // The answer waits for QEMU's; see starting().
+    if (command.has_ping() && receiver_) machine_->monitor().post({.name = "query-status"});
     handover_.on_command(command);
   }
   return !agent_.take_loss() || handover_.on_agent_lost();
 }
 
-// Without this word the source could not resume, since the guest might have written to its disks here.
+// Its host may have claimed the guest already. Without this word the source could then not resume.
 void VmLoop::tell_never_ran() {
   vm::Event event;
   event.set_attempt(handover_.attempt());
-  event.mutable_never_ran();
-  drop_guest();
-  if (!agent_.connected() && !await_agent()) return;
-  agent_.tell(event);
-  agent_.flush();
+  *event.mutable_never_ran() = handover_.standing();
+  event.mutable_never_ran()->set_arrived_by(handover_.attempt());
+  tell_until_killed(event);
 }
 
 // If the process just exited, the next agent would take that for a crash, and boot the guest again.
 void VmLoop::tell_powered_off() {
   vm::Event event;
   *event.mutable_powered_off() = handover_.standing();
-  drop_guest();
-  do {
-    agent_.tell(event);
-  } while (await_agent());
+  tell_until_killed(event);
 }
 
-// The handover is not used again.
-void VmLoop::drop_guest() {
+// An agent kills the process once the shared storage has the news. The handover is not used again.
+void VmLoop::tell_until_killed(const vm::Event& event) {
   machine_.reset();
   devices_.reset();
   set_haste(Haste::kShortTurns);
+  do {
+    agent_.tell(event);
+  } while (await_agent());
 }
 
 // Until a new one has come. False if the process is told to die instead.

@@ -39,9 +39,9 @@ class VmLoop final : private handover::Backend {
   void make_senders();
   const hypervisor::SharedLayout& shared() { return devices_ ? devices_->shared() : *own_window_; }
   bool may_have_a_grant_coming() const { return receiver_ && receiver_->finished(); }
-  void drop_guest();
   void tell_never_ran();
   void tell_powered_off();
+  void tell_until_killed(const vm::Event& event);
   bool await_agent();
 
   const hypervisor::VmArguments& arguments_;

@@ -19,7 +19,7 @@ inline std::string runs_folder(const std::string& host) {
   return "hosts/" + host;
 }
 
-// An empty file, by which the holder's host says that the process has ended.
+// A claims::End, by which the holder's host says that the process has ended.
 inline std::string end_file(const VmName& vm, const claims::Holder& holder) {
   return fmt::format("{}/ended-{}-{}", claims_folder(vm), holder.host(), holder.token());
 }
@@ -36,6 +36,10 @@ inline std::string to_text(const google::protobuf::Message& message) {
 
 inline bool is_whole(const claims::Claim& claim) {
   return !claim.holders().empty() && std::ranges::all_of(claim.holders(), is_valid_name, &claims::Holder::host);
+}
+
+inline bool is_whole(const claims::End& /*end*/) {
+  return true;
 }
 
 inline bool is_whole(const claims::Runs& runs) {

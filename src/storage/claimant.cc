@@ -50,20 +50,26 @@ void Claimant::on_process(Holder process) {
   start_over();
 }
 
-void Claimant::on_process_ended() {
+void Claimant::record_end(const claims::End& end) {
   if (announced_) {
-    ends_to_write_.push_back(*process_);
+    ends_to_write_.push_back({*process_, end});
+  } else if (process_ && adopted_ && end.ByteSizeLong() > 0) {
+    // That it has ended will show in the list of runs, but not how.
+    exited_.push_back({*process_, end, /*adopted=*/true});
   } else if (process_ && process_->registration() != 0) {
     // It has been signed, and so a claim may name it.
-    exited_.push_back(*process_);
-  }
-  if (std::exchange(adopted_, false)) {
-    registry_.drop_adopted(vm_);
-    dropped_ = true;
+    exited_.push_back({*process_, end});
   }
   process_.reset();
   announced_ = false;
   start_over();
+}
+
+void Claimant::on_process_ended() {
+  record_end({});
+  if (!std::exchange(adopted_, false)) return;
+  registry_.drop_adopted(vm_);
+  dropped_ = true;
 }
 
 void Claimant::start_over() {
@@ -71,7 +77,8 @@ void Claimant::start_over() {
   current_ = current_ && holds();
   read_afresh_ = false;
   stale_ = false;
-  slow_at_ = kNever;
+  ends_read_.clear();
+  if (!calling_) slow_at_ = kNever;
   retry_ = {};
   obstacle_.Clear();
 }
@@ -86,7 +93,7 @@ bool Claimant::shares_with(const Holder& destination) const {
 
 bool Claimant::settled() const {
   if (has_calls_left() || awaits_registry()) return false;
-  return need_ == Need::kNothing || holds_alone() || obstacle_.has_claimed_by();
+  return need_ == Need::kNothing || need_ == Need::kInquire || holds_alone() || obstacle_.has_claimed_by();
 }
 
 bool Claimant::has_heard_lately(Time now) const {
@@ -98,7 +105,22 @@ bool Claimant::is_cut_off(Time now, Duration at_least) const {
          !has_calls_left();
 }
 
+const Holder* Claimant::powered_off() const {
+  for (const Holder& holder : newest_.holders()) {
+    if (ends_read_.at(holder.token()).powered_off()) return &holder;
+  }
+  return nullptr;
+}
+
+const Holder* Claimant::with_unread_end() const {
+  for (const Holder& holder : newest_.holders()) {
+    if (!ends_read_.contains(holder.token())) return &holder;
+  }
+  return nullptr;
+}
+
 bool Claimant::is_met() const {
+  if (need_ == Need::kInquire) return current_ && !with_unread_end();
   if (!process_ || need_ == Need::kNothing) return true;
   if (need_ == Need::kReceive) return announced_;
   if (need_ == Need::kArrive) return current_;
@@ -107,9 +129,9 @@ bool Claimant::is_met() const {
 
 // An earlier run named an adopted process by another token. But a store that went back gives an epoch out again, so
 // nothing tells that process from a twin which that run may still have.
-bool Claimant::is_process(const Holder& holder) const {
-  return is_same_holder(holder, *process_) ||
-         (adopted_ && is_same_copy(holder, *process_) && registry_.answers_for(vm_, holder));
+bool Claimant::stands_for(const Holder& holder, const Holder& process, bool adopted) const {
+  return is_same_holder(holder, process) ||
+         (adopted && is_same_copy(holder, process) && registry_.answers_for(vm_, holder));
 }
 
 // For a holder other than the present process.
@@ -156,7 +178,8 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
 void Claimant::take_step() {
   if (unconfirmed_) return write_claim();
   if (!ends_to_write_.empty()) return write_end();
-  current_ ? try_to_claim() : read_newest();
+  if (!current_) return read_newest();
+  need_ == Need::kInquire ? read_end(*with_unread_end()) : try_to_claim();
 }
 
 void Claimant::read_newest() {
@@ -182,36 +205,73 @@ void Claimant::on_newest(const Result& result) {
 
 // A source whose destination has claimed alone finds nothing to write.
 void Claimant::list_own_ends() {
-  for (const Holder& exited : std::exchange(exited_, {})) {
-    if (names(exited)) ends_to_write_.push_back(exited);
+  for (const Exit& exit : std::exchange(exited_, {})) {
+    for (const Holder& holder : newest_.holders()) {
+      if (stands_for(holder, exit.process, exit.adopted)) ends_to_write_.push_back({holder, exit.end});
+    }
   }
 }
 
 void Claimant::write_end() {
-  registry_.storage().create(end_file(vm_, ends_to_write_.front()), "", then([this](const Result& result) {
+  const Exit& exit = ends_to_write_.front();
+  registry_.storage().create(end_file(vm_, exit.process), to_text(exit.end), then([this](const Result& result) {
                                if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
                                ends_to_write_.erase(ends_to_write_.begin());
                              }));
 }
 
-void Claimant::try_to_claim() {
-  const auto& holders = newest_.holders();
-  const bool named = std::ranges::any_of(holders, [&](const Holder& each) { return is_process(each); });
-  // Of two that are named, only one can have the grant. A host that writes no claims may have passed it on.
-  const bool runs = need_ == Need::kRun || need_ == Need::kShare;
-  const bool has_grant = runs && (named || std::ranges::any_of(holders, writes_no_claims));
-  const Holder* unproven = nullptr;
-  for (const Holder& holder : holders) {
-    if (has_grant || is_process(holder) || has_ended(holder)) continue;
-    // One of this host goes first, since a fence of its run may show that it is this very process.
-    if (!unproven || holder.host() == process_->host()) unproven = &holder;
-  }
-  if (unproven) return prove_ended(*unproven);
-  const auto succeeded = [&](const Holder& each) {
-    return each.lineage() == successor_.lineage() && each.epoch() >= successor_.epoch();
+void Claimant::read_end(const Holder& holder) {
+  const auto on_end = [this, asked = question_, token = holder.token()](const Result& result) {
+    if (asked != question_) return;
+    if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
+    if (claims::End& end = ends_read_[token]; !from_text(result.content, end)) end.Clear();
   };
-  stale_ = need_ == Need::kResume && !named && std::ranges::any_of(holders, succeeded);
-  if (stale_) return;
+  registry_.storage().read(end_file(vm_, holder), then(on_end));
+}
+
+const Holder* Claimant::unproven(bool named) const {
+  const auto& holders = newest_.holders();
+  // Of two that are named, only one can have the grant. A host that writes no claims may have passed it on.
+  const bool granted = need_ == Need::kRun || need_ == Need::kShare || need_ == Need::kTakeOver;
+  if (granted && (named || std::ranges::any_of(holders, writes_no_claims))) return nullptr;
+  const Holder* first = nullptr;
+  for (const Holder& holder : holders) {
+    // That destination needs the very number that this claim takes.
+    const bool is_shut_out = resumes() && named && holder.claims_first();
+    if (is_process(holder) || is_shut_out || has_ended(holder)) continue;
+    // One of this host goes first, since a fence of its run may show that it is this very process.
+    if (!first || holder.host() == process_->host()) first = &holder;
+  }
+  return first;
+}
+
+// If not, it finds the copy stale or begins a call. An end is read only after the proof that it has come, since a host
+// writes how a process ended before it gives any other proof.
+bool Claimant::may_resume(bool named) {
+  for (const Holder& other : newest_.holders()) {
+    if (is_process(other) || (named && other.claims_first())) continue;
+    const bool follows = other.lineage() == successor_.lineage() && other.epoch() >= successor_.epoch();
+    if (need_ == Need::kResume && (named || !follows)) continue;
+    const bool is_successor =
+        (named || follows) && other.epoch() == successor_.epoch() && other.arrived_by() == successor_.arrived_by();
+    if (is_successor && !ends_read_.contains(other.token())) {
+      read_end(other);
+      return false;
+    }
+    stale_ = !is_successor || !ends_read_.at(other.token()).never_ran();
+    if (stale_) return false;
+  }
+  return true;
+}
+
+void Claimant::try_to_claim() {
+  const bool named = std::ranges::any_of(newest_.holders(), [&](const Holder& each) { return is_process(each); });
+  if (need_ == Need::kTakeOver && !named) {
+    current_ = false;
+    return on_obstacle(storage_obstacle("the newest claim does not name the copy that has arrived"));
+  }
+  if (const Holder* holder = unproven(named)) return prove_ended(*holder);
+  if (resumes() && !may_resume(named)) return;
 
   registry_.sign(*process_);
   *unconfirmed_.emplace().add_holders() = *process_;

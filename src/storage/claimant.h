@@ -9,6 +9,9 @@
 //   share     [source, destination]   before the pause, in which the grant decides between them
 //   run       [destination]           or [source], if it never gave up
 //   resume    [source]                if it did, with proof that the destination has ended
+//
+// What a real guest does cannot be taken back, so its destination claims first and runs it afterwards. The claim after
+// the shared one then says on which side the guest goes on, whoever dies. tests/spin/real_guest.pml checks that.
 #pragma once
 
 #include "storage/registry.h"
@@ -19,6 +22,8 @@ class Claimant {
  public:
   enum class Need {
     kNothing,
+    // With no process: to have read the newest claim, and how its processes ended.
+    kInquire,
     // To have seen that the storage answers, before it tells a source to name this process.
     kReceive,
     // To keep seeing that, once the source has asked to pause. Precopy may have taken minutes.
@@ -27,6 +32,10 @@ class Claimant {
     kStart,
     kRun,
     kResume,
+    // The same, and to have the storage's proof that the successor never ran the VM.
+    kResumeIfNeverRun,
+    // To be named alone, by the claim after the shared one, before a destination runs the VM.
+    kTakeOver,
     // To be named together with the destination.
     kShare,
   };
@@ -36,10 +45,12 @@ class Claimant {
 
   // The host has a process of the VM, or is about to. `process` has the fields that the process remembers.
   void on_process(claims::Holder process);
+  // The process will never run the VM again, though it may have yet to exit.
+  void record_end(const claims::End& end);
   // The process has exited, or will never be launched. That may be an adopted one that never said what it was.
   void on_process_ended();
   // Works toward `need`. Call after any event, and at the time that it returns. `successor` is the process that the VM
-  // is about to be given to, for kShare, or was given to, for kResume.
+  // is about to be given to, for kShare, or was given to, for resuming.
   Time advance(Time now, Need need, const claims::Holder& successor);
 
   bool registered() const { return registry_.registered(); }
@@ -52,8 +63,13 @@ class Claimant {
   const claims::Holder* receiver() const { return announced_ ? &*process_ : nullptr; }
   Need need() const { return need_; }
   bool has_heard_lately(Time now) const;
-  // kResume cannot be met: the successor has run the VM and ended, so this copy's state is out of date.
+  // The copy cannot resume: its successor has ended, and ran the VM or may have.
   bool is_stale() const { return stale_; }
+  bool has_inquired() const { return need_ == Need::kInquire && is_met(); }
+  // Once it has: the process of the newest claim whose guest switched itself off, or null.
+  const claims::Holder* powered_off() const;
+  // Of a claim or an end that the storage is still to be told.
+  bool has_calls_left() const { return unconfirmed_ || !exited_.empty() || !ends_to_write_.empty(); }
   // No later start will have to wait for this host because of a process or an attempt that is over.
   bool settled() const;
   // The storage has served no read for that long, and no claim of this host's can yet appear.
@@ -62,11 +78,19 @@ class Claimant {
   const cluster::ClaimObstacle& obstacle() const { return obstacle_; }
 
  private:
+  struct Exit {
+    claims::Holder process;
+    claims::End end;
+    bool adopted = false;
+  };
+
   bool is_met() const;
-  bool has_calls_left() const { return unconfirmed_ || !exited_.empty() || !ends_to_write_.empty(); }
+  bool resumes() const { return need_ == Need::kResume || need_ == Need::kResumeIfNeverRun; }
   bool awaits_registry() const { return dropped_ && !registry_.is_up_to_date(); }
   bool names(const claims::Holder& holder) const;
-  bool is_process(const claims::Holder& holder) const;
+  bool is_process(const claims::Holder& holder) const { return stands_for(holder, *process_, adopted_); }
+  bool stands_for(const claims::Holder& holder, const claims::Holder& process, bool adopted) const;
+  const claims::Holder* with_unread_end() const;
   bool has_ended(const claims::Holder& holder) const;
   void start_over();
   void take_step();
@@ -74,7 +98,10 @@ class Claimant {
   void on_newest(const Result& result);
   void list_own_ends();
   void write_end();
+  void read_end(const claims::Holder& holder);
   void try_to_claim();
+  const claims::Holder* unproven(bool named) const;
+  bool may_resume(bool named);
   void prove_ended(const claims::Holder& holder);
   void write_claim();
   void on_obstacle(cluster::ClaimObstacle obstacle);
@@ -109,8 +136,10 @@ class Claimant {
   // The tokens in `newest_` for which there is proof.
   std::vector<uint64_t> ended_;
   // Processes that have ended here and that the newest claim may name; and those whose end is yet to be written.
-  std::vector<claims::Holder> exited_;
-  std::vector<claims::Holder> ends_to_write_;
+  std::vector<Exit> exited_;
+  std::vector<Exit> ends_to_write_;
+  // By token, as read for the present question. One that is absent says as little as one that is empty.
+  std::map<uint64_t, claims::End> ends_read_;
 
   bool calling_ = false;
   Time slow_at_ = kNever;

@@ -44,6 +44,15 @@ TEST(ClaimedHandover, AVmStartsOnlyOnceItsClaimIsFree) {
   EXPECT_THAT(process_ends_on_b(host), ElementsAre("launch", "vm start"));
 }
 
+TEST(ClaimedHandover, ANewVmTakesNoEpochWhileTheStorageHangsSoAnyAgentCanGiveItBack) {
+  Script host{"a"};
+  host.storage().hung = true;
+  EXPECT_THAT(host.record_is("owner: 'a' epoch: 5"), IsEmpty());
+  host.wait(10s);
+  EXPECT_THAT(host.wait(10s), ElementsAre("store RECOVER"));
+  EXPECT_THAT(host.recovered(5), ElementsAre("store START_FAILED"));
+}
+
 TEST(ClaimedHandover, AnAdoptedVmWithNoClaimGetsOneBeforeItConfirmsAWrite) {
   Script host{"a", /*adopted=*/true};
   host.storage().hung = true;

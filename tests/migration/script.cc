@@ -43,6 +43,7 @@ Transcript Script::record_is(const std::string& fields) {
       "record { last_attempt: 3 spec { memory_bytes: 4096 devices { count: 1 model: 'a1' } } " + fields + "}");
   view.set_revision(++revision_);
   view.mutable_record()->set_running_run(facts_.run.value);
+  view.mutable_record()->mutable_spec()->set_backend(backend_);
   custody_.on_view(now_, view);
   return advance();
 }

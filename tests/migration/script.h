@@ -41,6 +41,8 @@ class Script {
   storage::MemoryStorage::Files& files() { return files_; }
   Flow& flow() { return flow_; }
   HostFacts& facts() { return facts_; }
+  // For the records that follow.
+  void set_backend(std::string backend) { backend_ = std::move(backend); }
   // The ending in the latest change that had one.
   const cluster::Ending& ending() const { return ending_; }
   // In the latest change that had one.
@@ -61,6 +63,7 @@ class Script {
   Flow flow_{.ordinary_rate = {1e8}, .pause_rate = {1e8}, .best_rate = {1e8}, .round_trip = 1ms};
   Time now_ = Time{} + 1h;
   uint64_t revision_ = 0;
+  std::string backend_;
   cluster::Ending ending_;
   v1::Tally tally_;
   vm::Command command_;

@@ -92,7 +92,8 @@ void Custody::take_off_list() {
 }
 
 void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
-  if (process_ == Process::kDying) return;
+  if (process_ == Process::kSpent || process_ == Process::kDying) return;
+  if (event.has_never_ran() || event.has_powered_off()) return on_guest_gone(event, actions);
   if (event.has_found() || event.has_running()) {
     if (event.has_found()) on_found(now, event.found(), actions);
     renounced_ = std::max(renounced_, standing_.gave_up_to());
@@ -104,12 +105,6 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
   }
   if (event.has_described() && unrecorded_) description_ = event.described();
   if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
-  if (event.has_never_ran()) never_ran_ = event.attempt();
-  if (event.has_powered_off()) {
-    powered_off_epoch_ = event.powered_off().epoch();
-    actions.note("guest_powered_off");
-    return kill({}, actions);
-  }
   if (event.has_renounced()) renounced_ = std::max(renounced_, event.attempt());
   journal_.on_vm_event(event);
   if (event.has_hung() && !event.faulty_devices().empty()) {
@@ -127,18 +122,36 @@ void Custody::on_found(Time now, const vm::Standing& standing, Actions& actions)
   if (process_ == Process::kSilent && standing.paused_for_us() != 0)
     found_pause_ = {.attempt = standing.gave_up_to(), .began = now - from_us(standing.paused_for_us())};
   // The storage is not that of another cluster's VM.
-  if (!claim_.knows_process() && host_.cluster.is(standing.identity().cluster_id())) {
-    claims::Holder adopted = holder(standing.epoch(), standing.arrived_by());
-    adopted.set_vm_id(standing.identity().vm_id());
-    adopted.set_lineage(standing.identity().lineage());
-    claim_.on_process(std::move(adopted));
-  }
+  if (host_.cluster.is(standing.identity().cluster_id())) recognize(standing);
   if (process_ == Process::kSilent) return actions.note(standing.gave_up_to() ? "adopted_given_up" : "adopted");
   // Its channel closed, so whatever it was told and has not answered must be said again.
   actions.note(standing.gave_up_to() ? "redialled_given_up" : "redialled");
   renouncing_ = reinstated_ = 0;
-  shutting_down_epoch_ = 0;
+  asked_to_shut_down_ = false;
   if (source_) source_->on_redialled(now, standing, actions);
+}
+
+void Custody::on_guest_gone(const vm::Event& event, Actions& actions) {
+  recognize(event.has_never_ran() ? event.never_ran() : event.powered_off());
+  process_ = Process::kSpent;
+  take_off_list();
+  lose_attempt(actions);
+  if (event.has_never_ran()) return record_never_ran(event.attempt());
+  actions.note("guest_powered_off");
+  record_powered_off();
+}
+
+void Custody::record_powered_off() {
+  claims::End end;
+  end.set_powered_off(true);
+  claim_.record_end(end);
+}
+
+void Custody::record_never_ran(uint64_t attempt) {
+  never_ran_ = attempt;
+  claims::End end;
+  end.set_never_ran(true);
+  claim_.record_end(end);
 }
 
 void Custody::on_vm_exit(Time now, Actions& actions) {
@@ -147,22 +160,29 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
     failed_epoch_ = newest_epoch_started_;
   }
   if (process_ != Process::kDying) actions.note("process_lost", trouble_);
-  if (source_) source_->on_process_lost(actions);
-  if (destination_) destination_->on_process_lost(trouble_, actions);
-  end_attempt(actions);
+  lose_attempt(actions);
   // One death without a word may be chance, so only the next is backed off from.
   if (process_ == Process::kSilent && newest_epoch_started_ != 0 && trouble_.empty()) {
     trouble_ = "its process died as it started; check the host's memory";
   }
   process_ = Process::kNone;
+  if (std::exchange(power_is_cut_, false)) record_powered_off();
   claim_.on_process_ended();
   standing_.Clear();
   take_off_list();
   renouncing_ = renounced_ = 0;
+  asked_to_shut_down_ = false;
   journal_.on_vm_exit();
 }
 
+void Custody::lose_attempt(Actions& actions) {
+  if (source_) source_->on_process_lost(actions);
+  if (destination_) destination_->on_process_lost(trouble_, actions);
+  end_attempt(actions);
+}
+
 void Custody::end_attempt(Actions& actions) {
+  if (destination_ && destination_->never_ran()) record_never_ran(destination_->attempt().value);
   if (source_) ending_ = source_->ending();
   if (destination_) ending_ = destination_->ending();
   // One that failed before the grant has said so itself.
@@ -174,7 +194,7 @@ void Custody::end_attempt(Actions& actions) {
 Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   const Time attempt_due = advance_attempt(now, flow, actions);
   const bool had_attempt = source_ || destination_;
-  wants_to_resume_ = false;
+  wants_to_resume_ = wants_to_start_ = false;
   Wish wish = reconcile(now, actions);
   if (!wish) wish = release(actions);
   const Time claim_due = advance_claim(now, actions);
@@ -196,35 +216,40 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
     const bool open = record_holds(source_->attempt());
     open ? source_->on_record(record().attempt(), view_.pause_held(), actions)
          : source_->on_record_closed(now, actions);
-    source_->on_claim(source_->wants_claim() && claim_.shares_with(successor()), claim_.obstacle().why());
+    source_->on_claim(now, source_->wants_claim() && claim_.shares_with(successor()), claim_.obstacle().why());
     due = source_->advance(now, flow, actions);
     if (source_->granted() && !open && owns()) source_->on_refused(now);
     if (source_->over() || (source_->granted() && !open)) end_attempt(actions);
   }
-  if (destination_) {
-    const bool open = record_holds(destination_->attempt());
-    if (!open || record().attempt().state() == cluster::Attempt::ASKED) {
-      // Rule 5: a destination that is asked and holds no grant refuses.
-      destination_->drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "no grant arrived from the source"),
-                         actions);
-    }
-    if (open) destination_->on_record(record().attempt(), actions);
-    destination_->on_claim(claim_.receiver(), claim_.obstacle().why(), actions);
-    if (withholds_turn(now) && claim_.is_cut_off(now, kTurnWaitsForStorage))
-      destination_->drop_for_storage(claim_.obstacle().why(), actions);
-    due = destination_->advance(now, actions);
-    if (destination_->ending()) kill({}, actions);
-    // Only the death of its process ends a destination that holds the grant, and on_vm_exit deals with that.
-    const bool never_granted = destination_->ending().has_value();
-    if (destination_->ending() || (!open && process_ == Process::kHeld)) end_attempt(actions);
-    if (never_granted && ending_ && hypervisor::is_real_guest(record().spec())) ending_->set_never_granted(true);
-  }
+  if (destination_) due = advance_destination(now, actions);
 
   const bool settled = !has_process() || (process_ == Process::kHeld && standing_.gave_up_to() == 0);
   if (owes_over_ && !source_ && !destination_ && settled) {
     owes_over_ = false;
     actions.add(action::Over{ending_ ? ending_->tally() : v1::Tally{}});
   }
+  return due;
+}
+
+Time Custody::advance_destination(Time now, Actions& actions) {
+  const bool open = record_holds(destination_->attempt());
+  if (!open || record().attempt().state() == cluster::Attempt::ASKED) {
+    // Rule 5: a destination that is asked and holds no grant refuses.
+    destination_->drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "no grant arrived from the source"),
+                       actions);
+  }
+  if (open) destination_->on_record(record().attempt(), actions);
+  destination_->on_claim(claim_.receiver(), claim_.obstacle().why(), actions);
+  if (claim_.holds_alone()) destination_->on_claimed(actions);
+  if (withholds_turn(now) && claim_.is_cut_off(now, kTurnWaitsForStorage))
+    destination_->drop_for_storage(claim_.obstacle().why(), actions);
+  const Time due = destination_->advance(now, actions);
+  if (destination_->ending() && process_ == Process::kIncoming) {
+    process_ = Process::kSpent;
+    if (!destination_->never_ran() || !destination_->had_finish()) kill({}, actions);
+  }
+  // Only the death of its process ends a destination that has told it to run, and on_vm_exit deals with that.
+  if (destination_->ending() || (!open && process_ == Process::kHeld)) end_attempt(actions);
   return due;
 }
 

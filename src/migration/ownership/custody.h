@@ -74,22 +74,34 @@ class Custody {
     kIncoming,
     // It has run. `standing_` says the rest.
     kHeld,
+    // Its guest has switched itself off, or never ran. It is kept to tell the next agent so, until the storage says it.
+    kSpent,
     kDying,
   };
+  // Whether a start that waits for the storage is given up, so that another host can have the VM.
+  enum class GiveBack { kNever, kIfCutOff, kAtOnce };
   using Change = cluster::Change;
   using Wish = std::optional<Change>;
 
   void on_found(Time now, const vm::Standing& standing, Actions& actions);
+  void on_guest_gone(const vm::Event& event, Actions& actions);
+  void lose_attempt(Actions& actions);
+  void record_powered_off();
+  void record_never_ran(uint64_t attempt);
   Time advance_attempt(Time now, const Flow& flow, Actions& actions);
+  Time advance_destination(Time now, Actions& actions);
   void end_attempt(Actions& actions);
   Wish reconcile(Time now, Actions& actions);
   Wish without_process(Time now, Actions& actions);
+  Wish prepare_start(Time now);
+  Wish with_spent_process(Actions& actions);
   Wish receive(Actions& actions);
   Wish with_process(Time now, Actions& actions);
   Wish leave_unrecorded(Actions& actions);
   void take_off_list();
   Wish as_owner(Time now, Actions& actions);
   void follow_power(Actions& actions);
+  void follow_power_cut(Actions& actions);
   Wish release(Actions& actions);
   Wish report_start() const;
   Wish report_failed_start() const;
@@ -99,6 +111,8 @@ class Custody {
   storage::Claimant::Need claim_needed() const;
   claims::Holder holder(uint64_t epoch, uint64_t arrived_by) const;
   claims::Holder successor() const;
+  void recognize(const vm::Standing& standing);
+  bool has_unrecorded_stop() const;
   bool awaits_claim(const Change& change) const;
 
   Wish start_once_claimed(Actions& actions);
@@ -120,6 +134,8 @@ class Custody {
   std::string noted_obstacle_;
   // The record lets the copy that gave up resume, as of the last `advance`.
   bool wants_to_resume_ = false;
+  // Likewise, it asks for a new process, and nothing else stands in the way.
+  bool wants_to_start_ = false;
 
   cluster::RecordView view_;
   // When the migration of the record's attempt left the queue. It means something only on the source.
@@ -145,18 +161,16 @@ class Custody {
   std::optional<uint64_t> recovering_;
   // The store has given that epoch, and the process waits for its claim.
   std::optional<vm::Start> next_start_;
-  // No process has begun here since the VM was placed, so another host could start it without a word from this one.
-  bool start_is_new_here_ = false;
+  GiveBack give_back_ = GiveBack::kNever;
   uint64_t newest_epoch_started_ = 0;
   Time no_start_before_{};
   uint32_t failed_starts_ = 0;
   // The epoch of the last process that this agent started in vain.
   uint64_t failed_epoch_ = 0;
   std::string trouble_;
-  // The epoch of a process whose guest switched itself off; and of the one that has been asked to.
-  uint64_t powered_off_epoch_ = 0;
-  uint64_t shutting_down_epoch_ = 0;
-  // The attempt whose copy here has said that it never ran, until another begins.
+  bool asked_to_shut_down_ = false;
+  bool power_is_cut_ = false;
+  // The attempt whose copy of a real guest never ran here, until another begins.
   uint64_t never_ran_ = 0;
 
   // The newest attempt that this agent has taken part in. It takes part in each only once.

@@ -10,7 +10,7 @@ using Need = storage::Claimant::Need;
 
 Time Custody::advance_claim(Time now, Actions& actions) {
   const Need need = claim_needed();
-  const bool has_successor = need == Need::kShare || need == Need::kResume;
+  const bool has_successor = need == Need::kShare || need == Need::kResume || need == Need::kResumeIfNeverRun;
   const Time due = claim_.advance(now, need, has_successor ? successor() : claims::Holder{});
   const cluster::ClaimObstacle& obstacle = claim_.obstacle();
   if (obstacle.why() == noted_obstacle_) return due;
@@ -24,12 +24,20 @@ Time Custody::advance_claim(Time now, Actions& actions) {
 
 Need Custody::claim_needed() const {
   if (next_start_) return Need::kStart;
+  if (wants_to_start_) return Need::kInquire;
   if (process_ == Process::kIncoming) {
+    if (destination_ && destination_->takes_over()) return Need::kTakeOver;
     const bool asked_to_pause = claim_.need() == Need::kArrive || (destination_ && destination_->turn_wish());
     return asked_to_pause && claim_.receiver() ? Need::kArrive : Need::kReceive;
   }
   if (process_ != Process::kHeld || !claim_.knows_process()) return Need::kNothing;
-  if (given_up()) return wants_to_resume_ ? Need::kResume : Need::kNothing;
+  if (given_up()) {
+    if (!wants_to_resume_) return Need::kNothing;
+    // A real guest writes to its disks as soon as it runs, and a destination of an older version claims only then.
+    const bool needs_proof =
+        hypervisor::is_real_guest(record().spec()) && may_have_run_elsewhere(record(), standing_.gave_up_to());
+    return needs_proof ? Need::kResumeIfNeverRun : Need::kResume;
+  }
   // Until the source is over, the process may have given up without the agent having heard.
   return source_ && source_->wants_claim() ? Need::kShare : Need::kRun;
 }
@@ -53,6 +61,23 @@ claims::Holder Custody::successor() const {
   return source_ ? source_->receiver() : holder(standing_.epoch() + 1, standing_.gave_up_to());
 }
 
+// For a process that an earlier agent left.
+void Custody::recognize(const vm::Standing& standing) {
+  if (claim_.knows_process()) return;
+  claims::Holder adopted = holder(standing.epoch(), standing.arrived_by());
+  adopted.set_vm_id(standing.identity().vm_id());
+  adopted.set_lineage(standing.identity().lineage());
+  claim_.on_process(std::move(adopted));
+}
+
+// On whichever host it last ran. A stop that the record knows of has raised `first_epoch`. Epochs of another lineage
+// say nothing, so after a restore only an operator's start overrules the storage.
+bool Custody::has_unrecorded_stop() const {
+  const claims::Holder* last = claim_.powered_off();
+  if (!last || last->vm_id() != record().id()) return false;
+  return (last->lineage() == record().lineage() ? last->epoch() : record().epoch()) > record().first_epoch();
+}
+
 // The storage hears of each step before the store does. So a host that acts on a right record is never refused.
 bool Custody::awaits_claim(const Change& change) const {
   switch (change.kind()) {
@@ -64,8 +89,10 @@ bool Custody::awaits_claim(const Change& change) const {
     case Change::START_FAILED:
     case Change::POWERED_OFF:
       return !claim_.settled();
-    // Its registration is what shows that the processes of the host's earlier runs have ended.
     case Change::REFUSE:
+      // A real guest's source can shut this host out by its own claim, so it need not wait for a mount that has failed.
+      if (change.ending().never_granted() && !claim_.obstacle().why().empty()) return false;
+      // Its registration is what shows that the processes of the host's earlier runs have ended.
       return !claim_.settled() || !(claim_.registered() || host_.run.is(record().attempt().destination_run()));
     case Change::REMOVE:
       return !claim_.settled() || !claim_.registered();
@@ -97,15 +124,10 @@ void Custody::abandon_start() {
 void Custody::resume_once_claimed(Time now, Actions& actions) {
   wants_to_resume_ = true;
   if (claim_.is_stale()) {
-    actions.note("stale_copy_dropped", "the destination ran the VM before it died, so the VM recovers instead");
+    actions.note("stale_copy_dropped", "the destination may have run the VM before it died, so the VM starts again");
     return kill({}, actions);
   }
   const uint64_t gave_up_to = standing_.gave_up_to();
-  // A real guest writes to its disks as soon as it runs, which is before its host has claimed it.
-  if (hypervisor::is_real_guest(record().spec()) && may_have_run_elsewhere(record(), gave_up_to)) {
-    actions.note("stale_copy_dropped", "the destination may have run the guest before it died, so the guest restarts");
-    return kill({}, actions);
-  }
   if (!claim_.holds_alone() || std::exchange(reinstated_, gave_up_to) == gave_up_to) return;
   if (found_pause_.attempt == gave_up_to) found_pause_.length = now - found_pause_.began;
   actions.note("reinstated");

@@ -38,10 +38,12 @@ std::optional<cluster::Ending> reason_to_refuse(const HostFacts& host, const v1:
 Custody::Wish Custody::reconcile(Time now, Actions& actions) {
   if (process_ == Process::kNone) return without_process(now, actions);
   if (process_ == Process::kHeld) return with_process(now, actions);
+  if (process_ == Process::kSpent) return with_spent_process(actions);
+  if (destination_ && record_holds(destination_->attempt())) follow_power_cut(actions);
   // A process that was adopted may turn out to be another VM of the same name.
   const bool started_here = newest_epoch_started_ != 0;
   if (process_ == Process::kSilent && started_here && record().deleting()) kill("the VM is being deleted", actions);
-  if (process_ == Process::kSilent && started_here && record().power() == cluster::VmRecord::OFF) follow_power(actions);
+  if (process_ == Process::kSilent && started_here) follow_power_cut(actions);
   return std::nullopt;
 }
 
@@ -50,10 +52,11 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
   if (next_start_) {
     const bool stands = record().epoch() == next_start_->epoch() && host_.name.is(record().owner()) &&
                         record().lineage() == next_start_->identity().lineage() && !record().deleting();
-    const bool gives_back = stands && start_is_new_here_ && claim_.is_cut_off(now, kStartWaitsForStorage);
+    const bool is_cut_off = give_back_ == GiveBack::kIfCutOff && claim_.is_cut_off(now, kStartWaitsForStorage);
+    const bool gives_back = stands && (is_cut_off || give_back_ == GiveBack::kAtOnce);
     if (stands && !gives_back) return start_once_claimed(actions);
+    if (is_cut_off) trouble_ = claim_.obstacle().why();
     if (gives_back) {
-      trouble_ = claim_.obstacle().why();
       failed_epoch_ = record().epoch();
       failed_starts_ = kStartsBeforeReport;
     }
@@ -67,20 +70,44 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
     if (record().deleting() && !std::exchange(checkpoints_deleted_, true)) actions.add(action::Forget{});
     if (record().deleting()) return may_remove(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
     if (is_powered_off(record())) return std::nullopt;
-    if (record().power() != cluster::VmRecord::ON ||
-        (powered_off_epoch_ != 0 && powered_off_epoch_ == record().epoch()))
-      return change(Change::POWERED_OFF, 0);
+    if (record().power() != cluster::VmRecord::ON) return change(Change::POWERED_OFF, 0);
     if (Wish report = report_failed_start()) return report;
     if (now < no_start_before_) return std::nullopt;
     if (view_.start_held()) return change(Change::STOPPED, 0);
-    // A controller may answer by giving the VM to another host, which would need proof that the last process has ended.
-    if (!claim_.settled()) return claim_.obstacle().why().empty() ? std::nullopt : Wish{change(Change::STOPPED, 0)};
-    recovering_ = record().epoch();
-    start_is_new_here_ = record().epoch_run() == 0;
+    if (Wish instead = prepare_start(now); !recovering_) return instead;
   }
   Change recover = change(Change::RECOVER, 0);
   recover.set_epoch(*recovering_);
   return recover;
+}
+
+// Sets `recovering_`, or returns what the store should hear instead. No epoch is taken before the storage has answered.
+// So the record itself goes on saying that no process has begun here, and a later agent can still give the VM back.
+Custody::Wish Custody::prepare_start(Time now) {
+  // A controller may answer by giving the VM to another host, which would need proof that the last process has ended.
+  wants_to_start_ = claim_.settled();
+  const bool is_new_here = record().epoch_run() == 0;
+  const bool must_inquire = is_new_here || hypervisor::is_real_guest(record().spec());
+  if (wants_to_start_ && (claim_.has_inquired() || !must_inquire)) {
+    if (must_inquire && has_unrecorded_stop()) return change(Change::POWERED_OFF, 0);
+    give_back_ = is_new_here ? GiveBack::kIfCutOff : GiveBack::kNever;
+  } else if (wants_to_start_ && is_new_here && claim_.is_cut_off(now, kStartWaitsForStorage)) {
+    give_back_ = GiveBack::kAtOnce;
+    trouble_ = claim_.obstacle().why();
+  } else {
+    return claim_.obstacle().why().empty() ? std::nullopt : Wish{change(Change::STOPPED, 0)};
+  }
+  wants_to_start_ = false;
+  recovering_ = record().epoch();
+  return std::nullopt;
+}
+
+Custody::Wish Custody::with_spent_process(Actions& actions) {
+  if (!claim_.has_calls_left()) kill({}, actions);
+  if (claim_.obstacle().why().empty()) return std::nullopt;
+  const cluster::Attempt& attempt = record().attempt();
+  if (host_.name.is(attempt.destination()) && attempt.number() == never_ran_) return change(Change::REFUSE, never_ran_);
+  return host_.name.is(record().owner()) ? Wish{change(Change::STOPPED, 0)} : std::nullopt;
 }
 
 // The hypervisor has said that the process is gone, and this agent starts only one for each epoch.
@@ -172,6 +199,9 @@ void Custody::end_unrecorded(const cluster::Copy& copy, Actions& actions) {
 }
 
 Custody::Wish Custody::as_owner(Time now, Actions& actions) {
+  // To an attempt, a cut of the power is the same as a crash.
+  follow_power_cut(actions);
+  if (process_ == Process::kDying) return std::nullopt;
   const cluster::Attempt& attempt = record().attempt();
   if (const uint64_t gave_up_to = standing_.gave_up_to(); gave_up_to != 0) {
     // Rule 5: no timeout resumes it. Only the record's word that the destination refused does.
@@ -182,7 +212,6 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
     resume_once_claimed(now, actions);
     return std::nullopt;
   }
-  // To an attempt, a cut of the power is the same as a crash.
   follow_power(actions);
   if (process_ == Process::kDying) return std::nullopt;
   if (source_) return source_->wants_arm() ? Wish{change(Change::ARM, source_->attempt().value)} : std::nullopt;
@@ -209,9 +238,14 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
 void Custody::follow_power(Actions& actions) {
   if (record().restart_epoch() != 0 && record().restart_epoch() == record().epoch())
     kill("an operator restarted the VM", actions);
-  if (record().power() == cluster::VmRecord::OFF) kill("an operator cut the VM's power", actions);
   if (record().power() != cluster::VmRecord::SHUT_DOWN) return;
-  if (std::exchange(shutting_down_epoch_, record().epoch()) != record().epoch()) actions.to_vm({}).mutable_shut_down();
+  if (!std::exchange(asked_to_shut_down_, true)) actions.to_vm({}).mutable_shut_down();
+}
+
+void Custody::follow_power_cut(Actions& actions) {
+  if (record().power() != cluster::VmRecord::OFF) return;
+  power_is_cut_ = true;
+  kill("an operator cut the VM's power", actions);
 }
 
 // Promise 4: a host says that it is clean only once the process is gone, or has put the attempt behind it.

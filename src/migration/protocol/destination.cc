@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "hypervisor/backends.h"
 #include "hypervisor/peer_messages.h"
 #include "hypervisor/shape.h"
 #include "migration/ending.h"
@@ -16,6 +17,8 @@ constexpr Duration kLongestSilence = 30s;
 constexpr uint32_t kLooksInASilence = 5;
 // So that a source cannot silence the others by asking for one turn after another.
 constexpr int kMostBudgetsOfQuiet = 8;
+// A source needs the same storage to resume, so a slow claim is waited for. By this time a dead source's link is down.
+constexpr Duration kGrantWaitsForClaim = 5s;
 
 }  // namespace
 
@@ -25,6 +28,7 @@ Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
       lineage_(record.lineage()),
       source_(record.owner()),
       stop_time_(hypervisor::stop_time(record.spec())),
+      claims_first_(hypervisor::is_real_guest(record.spec())),
       arrivals_(record.spec(), host.largest_device_window, host.tick),
       responder_(attempt_.value, arrivals_.devices()),
       legacy_(arrivals_.devices()) {}
@@ -42,19 +46,30 @@ void Destination::on_record(const cluster::Attempt& attempt, Actions& actions) {
 
 // A VM that arrived on a host which cannot use the storage could confirm none of its guest's writes.
 void Destination::on_claim(const claims::Holder* receiver, const std::string& obstacle, Actions& actions) {
+  claim_obstacle_ = obstacle;
   if (accept_) return;
   if (receiver) {
     accept_.emplace().set_claim_token(receiver->token());
     accept_->set_registration(receiver->registration());
+    accept_->set_claims_first(claims_first_);
   } else if (!obstacle.empty()) {
     drop_for_storage(obstacle, actions);
   }
 }
 
+// The process may have died or hung since it verified the state. Once it was told to run, nobody could tell which came
+// first, and the guest would have to restart.
+void Destination::on_claimed(Actions& actions) {
+  if (stage_ != Stage::kClaiming) return;
+  stage_ = Stage::kProbing;
+  ping(actions);
+}
+
 void Destination::drop_for_storage(const std::string& obstacle, Actions& actions) {
-  drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, fmt::format("{} was {}", host_.name.value, obstacle),
-                     "check that host's --storage-dir"),
-       actions);
+  drop_unless_started(
+      failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, fmt::format("{} was {}", host_.name.value, obstacle),
+                    "check that host's --storage-dir"),
+      actions);
 }
 
 void Destination::on_link_up(uint32_t version) {
@@ -62,6 +77,7 @@ void Destination::on_link_up(uint32_t version) {
 }
 
 void Destination::on_link_down(Time now, const std::string& why, LinkFailure failure, Actions& actions) {
+  lost_source_ = stage_ >= Stage::kClaiming;
   if (failure != LinkFailure::kBroken || !can_resume()) return drop_for_lost_link(why, actions);
   interruption_ = Interruption{now, why};
   turn_.reset();
@@ -100,7 +116,7 @@ void Destination::on_frame(const peer::Frame& frame, uint32_t channel, Actions& 
     if (std::exchange(turn_, std::nullopt)) actions.to_vm(attempt_).mutable_stand_down();
     return;
   }
-  if (stage_ >= Stage::kStarting || (stage_ == Stage::kReceiving && take_frame(frame, channel, actions))) return;
+  if (stage_ >= Stage::kClaiming || (stage_ == Stage::kReceiving && take_frame(frame, channel, actions))) return;
   // Padding may trail the last of the state on another channel.
   if (frame.has_chunk() && is_padding(frame.chunk())) return;
   const std::string what = fmt::format("{} sent a frame of kind {} that is out of place or out of bounds",
@@ -143,6 +159,7 @@ void Destination::on_vm_event(const vm::Event& event, Actions& actions) {
   if (event.has_loading()) on_loading(event.loading(), actions);
   if (event.has_caught_up() && catching_up_ > 0) --catching_up_;
   if (event.has_verified()) on_verified(event.verified(), actions);
+  if (event.has_pong() && --unanswered_pings_ == 0 && stage_ == Stage::kProbing) run(actions);
   if (event.corrupt()) {
     drop(failed_ending(v1::REASON_CHECKSUM, Retry::kMayHelp, event.failed(),
                        "check both hosts' memory and network cards"),
@@ -198,13 +215,33 @@ void Destination::on_verified(const peer::Seal& seal, Actions& actions) {
   *actions.to_peer(attempt_, /*twice=*/true).mutable_prepared() = seal;
 }
 
-// The point of no return: once the process has been told to run, only its death lets this host refuse.
 void Destination::on_grant(const peer::Seal& seal, Actions& actions) {
   if (stage_ == Stage::kRunning) actions.to_peer(attempt_).mutable_running();
   if (stage_ != Stage::kPrepared || seal != finish_->seal()) return;
-  stage_ = Stage::kStarting;
+  stage_ = Stage::kClaiming;
   actions.add(action::Entered{v1::PHASE_HANDOVER});
-  *actions.to_vm(attempt_).mutable_run() = seal;
+  if (!claims_first_) run(actions);
+}
+
+// If the source may have died, this copy may be the only one, and is kept for as long as the storage takes.
+Time Destination::await_claim(Time now, Actions& actions) {
+  if (stage_ != Stage::kClaiming || lost_source_) return kNever;
+  claim_due_ = std::min(claim_due_, now + kGrantWaitsForClaim);
+  if (now < claim_due_) return claim_due_;
+  if (!claim_obstacle_.empty()) drop_for_storage(claim_obstacle_, actions);
+  return kNever;
+}
+
+void Destination::ping(Actions& actions) {
+  ++unanswered_pings_;
+  actions.to_vm(attempt_).mutable_ping();
+}
+
+// The point of no return: once the process has been told to run, only its death lets this host refuse.
+void Destination::run(Actions& actions) {
+  stage_ = Stage::kStarting;
+  told_to_run_ = true;
+  *actions.to_vm(attempt_).mutable_run() = finish_->seal();
 }
 
 std::optional<Destination::TurnWish> Destination::turn_wish() const {
@@ -217,7 +254,7 @@ bool Destination::in_pause() const {
 }
 
 std::optional<Time> Destination::quiet_until() const {
-  const bool wanted = (in_pause() || awaits_quiet()) && turn_->request.needs_quiet() && stage_ < Stage::kStarting;
+  const bool wanted = (in_pause() || awaits_quiet()) && turn_->request.needs_quiet() && stage_ < Stage::kClaiming;
   return wanted && quiet_for_ < kMostBudgetsOfQuiet * pause_budget_ ? std::optional{turn_->expires} : std::nullopt;
 }
 
@@ -292,7 +329,8 @@ Time Destination::advance(Time now, Actions& actions) {
   // A source that is alive has ended the attempt by then. This is for one that is not.
   const Time drop_at = interruption_ ? interruption_->since + longest_interruption(deadline_) : kNever;
   if (now >= drop_at) drop_for_lost_link(interruption_->why, actions);
-  const Time next_look = watch_process(now, actions);
+  const Time claim_due = await_claim(now, actions);
+  const Time next_look = std::min(watch_process(now, actions), claim_due);
   answer(actions);
   const Time next_in_line = wait_in_line(now, actions);
   if (turn_ && now >= turn_->held_until) tell_turn(now, actions);
@@ -321,15 +359,17 @@ Time Destination::advance(Time now, Actions& actions) {
 Time Destination::watch_process(Time now, Actions& actions) {
   if (stage_ >= Stage::kStarting) return kNever;
   if (now < next_look_) return next_look_;
-  const Duration patience = std::clamp(deadline_ / 6, kShortestSilence, kLongestSilence);
+  const Duration longest = claims_first_ ? hypervisor::kLongestSilenceOfQemu : kLongestSilence;
+  const Duration patience = std::clamp(deadline_ / 6, kShortestSilence, longest);
   next_look_ = now + patience / kLooksInASilence;
   // The first look after an event finds that event.
-  if (++silent_looks_ == 2) actions.to_vm(attempt_).mutable_ping();
+  if (++silent_looks_ == 2) ping(actions);
   if (silent_looks_ < 2 + kLooksInASilence) return next_look_;
-  drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
-                     fmt::format("the VM's process on {} did not answer for {}", host_.name.value, to_string(patience)),
-                     "check that host"),
-       actions);
+  drop_unless_started(
+      failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
+                    fmt::format("the VM's process on {} did not answer for {}", host_.name.value, to_string(patience)),
+                    "check that host"),
+      actions);
   return kNever;
 }
 
@@ -349,7 +389,7 @@ void Destination::answer(Actions& actions) {
 
 void Destination::on_process_lost(const std::string& trouble, Actions& actions) {
   // Whatever it did, it does no longer, and it never wrote to the journal.
-  if (stage_ == Stage::kStarting || stage_ == Stage::kRunning) stage_ = Stage::kPrepared;
+  if (stage_ != Stage::kDropped) stage_ = std::min(stage_, Stage::kPrepared);
   // One that cannot be started, or finds no room, says so. One that ends without a word was killed.
   const bool for_lack_of_room = stage_ < Stage::kReceiving && !trouble.empty();
   drop(failed_ending(for_lack_of_room ? v1::REASON_NO_CAPACITY : v1::REASON_PEER_LOST, Retry::kMayHelp,
@@ -359,6 +399,10 @@ void Destination::on_process_lost(const std::string& trouble, Actions& actions) 
 }
 
 void Destination::drop(cluster::Ending ending, Actions& actions) {
+  if (stage_ < Stage::kClaiming) drop_unless_started(std::move(ending), actions);
+}
+
+void Destination::drop_unless_started(cluster::Ending ending, Actions& actions) {
   if (stage_ >= Stage::kStarting) return;
   stage_ = Stage::kDropped;
   actions.add(action::Revoke{});

@@ -1,8 +1,10 @@
 // The destination's part in one attempt. proto/baton/peer.proto has the sequence; Custody deals with the store.
 //
-//   launching -> ready -> receiving -> verifying -> prepared -> starting -> running
-//                                                            |
-//                                                 the point of no return
+//   launching -> ready -> receiving -> verifying -> prepared -> [claiming -> probing] -> starting -> running
+//                                                            |                        |
+//                                                        the grant         the point of no return
+//
+// The two stages in brackets are for a real guest, which may run only once the storage says that it does.
 //
 // While it is receiving, it keeps its copy through the loss of the link if the source can resume.
 // Up to the grant, the destination may drop its copy at any time.
@@ -47,6 +49,8 @@ class Destination {
   void on_record(const cluster::Attempt& attempt, Actions& actions);
   // `receiver`: how the source's claim is to name this copy; null until the storage has answered.
   void on_claim(const claims::Holder* receiver, const std::string& obstacle, Actions& actions);
+  // The newest claim names this copy alone.
+  void on_claimed(Actions& actions);
   void drop_for_storage(const std::string& obstacle, Actions& actions);
   void on_vm_event(const vm::Event& event, Actions& actions);
   // `queue`: see peer::Turn. If there can be one, a turn that needs quiet is held back until `on_quiet`.
@@ -70,11 +74,28 @@ class Destination {
   // Once the VM runs: how long it was paused, but for the trip of the source's `Finish`.
   Duration pause() const { return pause_.value_or(Duration{}); }
   Duration longest_possible_pause() const { return pause() + largest_budget_; }
+  // It has had the grant, and runs the VM only after `on_claimed`.
+  bool takes_over() const { return claims_first_ && stage_ >= Stage::kClaiming && stage_ != Stage::kDropped; }
+  // It is a real guest's, and has never told its process to run.
+  bool never_ran() const { return claims_first_ && !told_to_run_; }
+  // The source has sent everything, and may have given the VM up.
+  bool had_finish() const { return finish_.has_value(); }
   // Set once the copy has been dropped.
   const std::optional<cluster::Ending>& ending() const { return ending_; }
 
  private:
-  enum class Stage { kLaunching, kReady, kReceiving, kVerifying, kPrepared, kStarting, kRunning, kDropped };
+  enum class Stage {
+    kLaunching,
+    kReady,
+    kReceiving,
+    kVerifying,
+    kPrepared,
+    kClaiming,
+    kProbing,
+    kStarting,
+    kRunning,
+    kDropped
+  };
 
   struct Turn {
     peer::TurnRequest request;
@@ -101,6 +122,10 @@ class Destination {
   void on_loading(const vm::Loading& loading, Actions& actions);
   void on_verified(const peer::Seal& seal, Actions& actions);
   void on_grant(const peer::Seal& seal, Actions& actions);
+  Time await_claim(Time now, Actions& actions);
+  void ping(Actions& actions);
+  void run(Actions& actions);
+  void drop_unless_started(cluster::Ending ending, Actions& actions);
   void measure_pause(Time now);
   Duration length_of_turn() const;
   Time wait_in_line(Time now, Actions& actions);
@@ -113,6 +138,7 @@ class Destination {
   uint64_t lineage_;
   HostName source_;
   Duration stop_time_;
+  bool claims_first_;
   Stage stage_ = Stage::kLaunching;
   // From the first offer.
   std::optional<Dialect> dialect_;
@@ -131,6 +157,13 @@ class Destination {
   // How many looks in a row have found that the VM's process said nothing since the one before.
   uint32_t silent_looks_ = 0;
   Time next_look_{};
+  uint32_t unanswered_pings_ = 0;
+
+  Time claim_due_ = kNever;
+  std::string claim_obstacle_;
+  // Since the grant.
+  bool lost_source_ = false;
+  bool told_to_run_ = false;
 
   Arrivals arrivals_;
   switchover::Responder responder_;

@@ -159,6 +159,7 @@ void Source::on_accept(const peer::Accept& accept, Actions& actions) {
   resumable_ = accept.resumable() && readiness_->dialect() == Dialect::kReusable;
   receiver_.set_token(accept.claim_token());
   receiver_.set_registration(accept.registration());
+  receiver_.set_claims_first(accept.claims_first());
   stage_ = Stage::kStarting;
   vm::BeginPrecopy& begin = *actions.to_vm(attempt_).mutable_begin_precopy();
   begin.set_migration(migration_);
@@ -183,7 +184,9 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   const Duration known = std::max(met + turn_.value().queue, flow_.own_queue);
   // A queue that TCP flows keep grows by nearly half between one backing off and the next.
   const Duration growth = (met - flow_.distance) / 2;
-  const Duration trip = known + growth + Situation::kWakeUps;
+  // Such a destination makes the same calls to the storage as this host just has.
+  const Duration claim = receiver_.claims_first() ? claim_took_ : Duration{};
+  const Duration trip = known + growth + Situation::kWakeUps + claim;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
   const Duration starved = std::min(3 * stall(), limits_.pause_budget / 2);
   give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 5, trip + starved) + devices_.resume_time()));
@@ -332,7 +335,11 @@ void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions
   if (attempt.unwanted() && stage_ < Stage::kPausing) end(destination_cordoned(attempt.destination()), actions);
 }
 
-void Source::on_claim(bool shared, const std::string& obstacle) {
+void Source::on_claim(Time now, bool shared, const std::string& obstacle) {
+  if (wants_claim_ && !claimed_) {
+    claim_wanted_at_ = std::min(claim_wanted_at_, now);
+    claim_took_ = now - claim_wanted_at_;
+  }
   claimed_ = shared;
   claim_obstacle_ = obstacle;
 }

@@ -34,7 +34,7 @@ class Source {
   void on_record(const cluster::Attempt& attempt, bool pause_held, Actions& actions);
   void on_record_closed(Time now, Actions& actions);
   // Whether the VM's newest claim names both ends, without which it does not pause; and any obstacle to that.
-  void on_claim(bool shared, const std::string& obstacle);
+  void on_claim(Time now, bool shared, const std::string& obstacle);
   // It has given up, and the record says that the VM stays here.
   void on_refused(Time now);
   void on_process_lost(Actions& actions);
@@ -182,6 +182,8 @@ class Source {
   bool wants_claim_ = false;
   bool claimed_ = false;
   std::string claim_obstacle_;
+  Time claim_wanted_at_ = kNever;
+  Duration claim_took_{};
   // The destination's process, as a claim names it.
   claims::Holder receiver_;
   // The link is down, or the destination or the record has said that the attempt is off.

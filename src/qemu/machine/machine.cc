@@ -110,7 +110,7 @@ void Machine::watch(hypervisor::Poller& poller) const {
   for (const Nic& nic : nics_) nic.watch(poller);
   if (should_run_ && !running() && !continuing_) poller.wake_by(std::max(continue_at_, Time::clock::now()));
   poller.wake_by(guest_announces_at_);
-  if (running()) poller.wake_by(press_power_button_at_);
+  if (running() && monitor_.idle()) poller.wake_by(press_power_button_at_);
 }
 
 void Machine::on_wake(const hypervisor::Poller& poller) {
@@ -128,7 +128,8 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   throttle_.on_wake(running());
   keep_running();
   if (Time::clock::now() >= guest_announces_at_) have_guest_announce();
-  if (running() && Time::clock::now() >= press_power_button_at_) press_power_button();
+  // Presses must not pile up while QEMU hangs, since the monitor has room for only a few commands.
+  if (running() && monitor_.idle() && Time::clock::now() >= press_power_button_at_) press_power_button();
 }
 
 void Machine::run(const std::string& from) {

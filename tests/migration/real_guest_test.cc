@@ -1,0 +1,192 @@
+// What the shared storage says of a real guest: whether its destination ran it, and whether it was switched off.
+#include "tests/migration/script.h"
+
+namespace baton::migration {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const std::string kSource = "holders { host: 'a' run: 1 registration: 1 token: 6 epoch: 5 } ";
+const std::string kGrant = "grant { step: 9 digest: 42 }";
+
+std::string destination(uint64_t token, const std::string& more = "") {
+  return "holders { host: 'b' run: 1 registration: 1 epoch: 6 arrived_by: 3 token: " + std::to_string(token) + " " +
+         more + "}";
+}
+
+struct GuestsHost : Script {
+  explicit GuestsHost(const std::string& name, bool adopted = false) : Script(name, adopted) {
+    set_backend("qemu");
+    facts().spec.add_backends("qemu");
+  }
+
+  Transcript storage_returns() {
+    storage().hung = false;
+    return wait(1ms);
+  }
+};
+
+class ArrivingGuest : public testing::Test {
+ protected:
+  void SetUp() override {
+    host.attempt_is("OPEN");
+    host.link_up();
+    host.vm("receiving {}");
+    ASSERT_TRUE(host.frame().accept().claims_first());
+    token = host.frame().accept().claim_token();
+    host.files()["vms/vm/1"] = kSource + destination(token, "claims_first: true");
+    host.attempt_is("ARMED");
+    host.peer("finish { seal { step: 9 digest: 42 } stream_ends: [0, 0] }");
+    ASSERT_THAT(host.vm("verified { step: 9 digest: 42 }"), ElementsAre("peer prepared"));
+  }
+
+  std::string end_file() { return host.files()["vms/vm/ended-b-" + std::to_string(token)]; }
+  // Its process answers meanwhile.
+  Transcript wait_for_hung_storage() {
+    host.wait(5s);
+    return host.vm("caught_up {}");
+  }
+
+  GuestsHost host{"b"};
+  uint64_t token = 0;
+};
+
+TEST_F(ArrivingGuest, RunsOnlyOnceItHasClaimedAloneAndItsProcessHasAnswered) {
+  host.storage().hung = true;
+  EXPECT_THAT(host.peer(kGrant), IsEmpty());
+  EXPECT_THAT(host.attempt_is("ASKED"), IsEmpty());
+  EXPECT_THAT(host.storage_returns(), ElementsAre("vm ping"));
+  EXPECT_THAT(host.files()["vms/vm/2"], HasSubstr("host: \"b\""));
+  EXPECT_THAT(host.vm("pong {}"), ElementsAre("vm run"));
+  EXPECT_THAT(host.vm("running { epoch: 6 arrived_by: 3 }"), ElementsAre("peer running", "store CLAIM"));
+}
+
+TEST_F(ArrivingGuest, NeverRunsOnceItsSourceHasTakenTheNextClaimEvenIfThatHasEnded) {
+  host.files()["vms/vm/2"] = kSource;
+  host.files()["vms/vm/ended-a-6"] = "";
+  EXPECT_THAT(host.peer(kGrant), IsEmpty());
+  EXPECT_THAT(host.wait(5s), ElementsAre("peer abort", "kill"));
+  EXPECT_FALSE(host.files().contains("vms/vm/3"));
+}
+
+TEST_F(ArrivingGuest, ThatDiesAfterItsClaimButBeforeItIsToldToRunNeverRan) {
+  host.peer(kGrant);
+  EXPECT_THAT(host.vm_exits(), ElementsAre("peer abort", "store REFUSE"));
+  EXPECT_THAT(end_file(), HasSubstr("never_ran"));
+}
+
+TEST_F(ArrivingGuest, ThatDiesAfterItIsToldToRunMayHaveRun) {
+  host.peer(kGrant);
+  host.vm("pong {}");
+  EXPECT_THAT(host.vm_exits(), ElementsAre("peer abort", "store REFUSE"));
+  EXPECT_EQ(end_file(), "");
+  EXPECT_FALSE(host.ending().never_granted());
+}
+
+TEST_F(ArrivingGuest, WhoseStorageHangsIsRefusedAndItsProcessKeptUntilTheStorageHasHeard) {
+  host.storage().hung = true;
+  host.peer(kGrant);
+  EXPECT_THAT(wait_for_hung_storage(), ElementsAre("peer abort"));
+  EXPECT_THAT(host.wait(0s), ElementsAre("store REFUSE"));
+  host.record_is("owner: 'a' epoch: 5");
+  EXPECT_THAT(host.storage_returns(), ElementsAre("kill"));
+  EXPECT_THAT(end_file(), HasSubstr("never_ran"));
+}
+
+TEST_F(ArrivingGuest, WaitsForItsStorageIfItMayBeTheOnlyCopy) {
+  host.storage().hung = true;
+  host.peer(kGrant);
+  host.link_down();
+  EXPECT_THAT(wait_for_hung_storage(), IsEmpty());
+  EXPECT_THAT(host.storage_returns(), ElementsAre("vm ping"));
+}
+
+TEST(AdoptedGuest, ThatNeverRanIsEndedOnlyOnceTheStorageSaysSo) {
+  GuestsHost host{"b", /*adopted=*/true};
+  host.files()["vms/vm/1"] = destination(7);
+  host.storage().hung = true;
+  EXPECT_THAT(host.vm("never_ran { epoch: 6 arrived_by: 3 }"), IsEmpty());
+  EXPECT_THAT(host.storage_returns(), ElementsAre("kill"));
+  EXPECT_THAT(host.files()["vms/vm/ended-b-7"], HasSubstr("never_ran"));
+}
+
+// Host "b" has come back with nothing, and its refusal does not say whether it ran the guest.
+class GivenUpGuest : public testing::Test {
+ protected:
+  Transcript is_refused(const std::string& ending = "") {
+    const storage::ScriptedHost first{host.files(), {.name = "b"}};
+    const storage::ScriptedHost rebooted{host.files(), {.name = "b", .run = 2}};
+    host.vm("found { epoch: 5 gave_up_to: 3 }");
+    host.storage().hung = true;
+    host.record_is("owner: 'a' epoch: 5 " + ending);
+    const Transcript at_once = host.storage_returns();
+    return at_once.empty() ? host.wait(0s) : at_once;
+  }
+
+  GuestsHost host{"a", /*adopted=*/true};
+};
+
+TEST_F(GivenUpGuest, ResumesIfItTakesTheClaimAfterTheSharedOne) {
+  host.files()["vms/vm/1"] = kSource + destination(7, "claims_first: true");
+  EXPECT_THAT(is_refused(), ElementsAre("vm reinstate"));
+}
+
+TEST_F(GivenUpGuest, ResumesIfAnEarlierAgentTookThatClaim) {
+  host.files()["vms/vm/1"] = kSource;
+  EXPECT_THAT(is_refused(), ElementsAre("vm reinstate"));
+}
+
+TEST_F(GivenUpGuest, IsDroppedIfItsDestinationTookThatClaim) {
+  host.files()["vms/vm/1"] = destination(7);
+  EXPECT_THAT(is_refused(), ElementsAre("kill"));
+}
+
+TEST_F(GivenUpGuest, ResumesIfItsDestinationTookThatClaimAndNeverRan) {
+  host.files()["vms/vm/1"] = destination(7);
+  host.files()["vms/vm/ended-b-7"] = "never_ran: true";
+  EXPECT_THAT(is_refused(), ElementsAre("vm reinstate"));
+}
+
+TEST_F(GivenUpGuest, IsDroppedIfAProcessOfAnotherLineageHasHadItsDisks) {
+  host.files()["vms/vm/1"] = destination(7, "lineage: 9");
+  EXPECT_THAT(is_refused(), ElementsAre("kill"));
+}
+
+TEST_F(GivenUpGuest, IsDroppedIfAnOlderDestinationMayHaveRunWithoutAClaim) {
+  host.files()["vms/vm/1"] = kSource + destination(7);
+  EXPECT_THAT(is_refused(), ElementsAre("kill"));
+}
+
+TEST_F(GivenUpGuest, ResumesIfAnOlderDestinationSaysThatItHadNoGrant) {
+  host.files()["vms/vm/1"] = kSource + destination(7);
+  EXPECT_THAT(is_refused("ending { never_granted: true }"), ElementsAre("vm reinstate"));
+}
+
+TEST(SwitchedOffGuest, IsEndedOnlyOnceTheStorageSaysSo) {
+  GuestsHost host{"a", /*adopted=*/true};
+  host.files()["vms/vm/1"] = kSource;
+  host.storage().hung = true;
+  EXPECT_THAT(host.vm("powered_off { epoch: 5 }"), IsEmpty());
+  EXPECT_THAT(host.storage_returns(), ElementsAre("kill"));
+  EXPECT_THAT(host.files()["vms/vm/ended-a-6"], HasSubstr("powered_off"));
+}
+
+TEST(SwitchedOffGuest, BootsAgainOnlyIfItWasStartedSince) {
+  const auto on_record = [](const std::string& fields) {
+    GuestsHost host{"a"};
+    host.files()["vms/vm/1"] = kSource;
+    host.files()["vms/vm/ended-a-6"] = "powered_off: true";
+    return host.record_is("owner: 'a' " + fields);
+  };
+  EXPECT_THAT(on_record("first_epoch: 4 epoch: 5 epoch_run: 1"), ElementsAre("store POWERED_OFF"));
+  EXPECT_THAT(on_record("first_epoch: 2 epoch: 3 lineage: 9"), ElementsAre("store POWERED_OFF"));
+  EXPECT_THAT(on_record("first_epoch: 6 epoch: 6"), ElementsAre("store RECOVER"));
+  EXPECT_THAT(on_record("first_epoch: 6 epoch: 7 epoch_run: 1"), ElementsAre("store RECOVER"));
+  EXPECT_THAT(on_record("first_epoch: 4 epoch: 4 lineage: 9"), ElementsAre("store RECOVER"));
+  EXPECT_THAT(on_record("first_epoch: 4 epoch: 5 id: 9"), ElementsAre("store RECOVER"));
+}
+
+}  // namespace
+}  // namespace baton::migration
