@@ -3,6 +3,7 @@
 
 #include <sys/socket.h>
 
+#include "hypervisor/backends.h"
 #include "hypervisor/ipc/channel.h"
 #include "hypervisor/shape.h"
 
@@ -17,8 +18,6 @@ constexpr Duration kLongestRead = 3ms;
 constexpr Duration kCountEvery = 100ms;
 // About what the vCPUs and the emulated devices come to.
 constexpr Bytes kMachineState = 384_KiB;
-// Flushing its disks may take QEMU a while, but an attempt should not wait for one that hangs.
-constexpr Duration kLongestSilence = 20s;
 // QEMU's message MIG_RP_MSG_SHUT, by which a destination says that it has loaded everything. Baton checks that by the
 // digest instead, so QEMU is told here, and no return path crosses the network.
 constexpr std::array<uint8_t, 8> kLoaded{0, 1, 0, 4, 0, 0, 0, 0};
@@ -37,9 +36,8 @@ void Sender::watch(hypervisor::Poller& poller) const {
   if ((takes_all && socket_) || (read_ && may_receive())) poller.watch(socket_.get());
   if (read_ && stream_->offset() > read_->began_at) poller.wake_by(read_->answer_by);
   if (mode_ == Mode::kSaving && memory_digest_.under_way()) poller.wake_by(now);
-  if (const Time silent = machine_.monitor().silent_since(); stream_ && silent != kNever) {
-    poller.wake_by(silent + kLongestSilence);
-  }
+  // Only a QEMU that has been asked something can be found silent.
+  if (read_ && mode_ != Mode::kSaving && machine_.monitor().idle()) poller.wake_by(counted_at_ + kCountEvery);
 }
 
 void Sender::on_wake() {
@@ -64,13 +62,11 @@ void Sender::on_wake() {
 }
 
 std::string Sender::trouble() const {
+  if (machine_.hangs()) return "QEMU has not answered for " + baton::to_string(hypervisor::kLongestSilenceOfQemu);
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
   if (!images_.trouble.empty()) return images_.trouble;
   if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
   if (machine_.migration() == "failed") return "QEMU's migration failed: " + machine_.last_error();
-  if (machine_.monitor().silent_since() <= Time::clock::now() - kLongestSilence) {
-    return "QEMU has not answered for " + baton::to_string(kLongestSilence);
-  }
   // It was read during the pause, or the kernel would not say that it was not parked.
   const bool went_ahead = machine_.migration() == "pre-switchover" && machine_.should_run();
   return went_ahead ? "QEMU had begun its switchover, so the pause could be undone only by starting again" : "";

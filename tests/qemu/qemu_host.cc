@@ -41,10 +41,15 @@ QemuHost::Facts QemuHost::facts() {
   return ::testing::AssertionResult(console().ends_with('.')) << "the guest found a wrong page";
 }
 
-char QemuHost::vcpu_state() const {
-  std::string qemu;
+pid_t QemuHost::qemus_pid() const {
+  pid_t qemu = 0;
   std::ifstream(in_proc("task") / std::to_string(pid()) / "children") >> qemu;
-  for (const auto& thread : std::filesystem::directory_iterator("/proc/" + qemu + "/task")) {
+  if (qemu == 0) throw std::runtime_error("there is no QEMU");
+  return qemu;
+}
+
+char QemuHost::vcpu_state() const {
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/" + std::to_string(qemus_pid()) + "/task")) {
     std::string line;
     std::getline(std::ifstream(thread.path() / "stat"), line);
     if (const size_t name_ends = line.find("/TCG) "); name_ends != std::string::npos) return line.at(name_ends + 6);

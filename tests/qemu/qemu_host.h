@@ -14,6 +14,7 @@ class QemuHost final : public sim::testing::TestHost {
   Facts facts() override;
   ::testing::AssertionResult matches_reference(const v1::VmSpec& spec) override;
 
+  pid_t qemus_pid() const;
   // As /proc gives it.
   char vcpu_state() const;
   // Changes a page of a guest that has compare_memory, in a way that QEMU cannot track.

@@ -1,4 +1,6 @@
 // baton-qemu keeps the contract of every VM process, and copes with what only QEMU can do wrong.
+#include <sys/resource.h>
+
 #include <bit>
 #include <csignal>
 
@@ -92,6 +94,35 @@ TEST_F(RealGuest, QemuDiesWithItsWatchdogEvenWithNoAgent) {
   const hypervisor::RunFolder folder(source.options().run_dir / kVm.value);
   world.run_until([&] { return folder.try_remove(); });
   EXPECT_TRUE(source.start_agent().empty());
+}
+
+TEST_F(RealGuest, ThePowerButtonNeverCutsThePowerOfAQemuThatHangs) {
+  source.start(spec);
+  ::kill(source.qemus_pid(), SIGSTOP);
+  for (int press = 0; press < 1000; ++press) {
+    source.send(0, "shut_down {}");
+    source.send(0, "describe {}");
+    source.await(Event::kDescribed);
+  }
+  ::kill(source.qemus_pid(), SIGCONT);
+  EXPECT_TRUE(source.matches_reference(spec));
+}
+
+TEST_F(RealGuest, AShortageOfDescriptorsEndsOnlyTheAttempt) {
+  source.start(spec);
+  uint64_t attempt = 0;
+  for (const pid_t process : {source.qemus_pid(), source.pid()}) {
+    rlimit before{};
+    ASSERT_EQ(::prlimit(process, RLIMIT_NOFILE, nullptr, &before), 0);
+    rlimit none_free{0, before.rlim_max};
+    const std::filesystem::path descriptors = "/proc/" + std::to_string(process) + "/fd";
+    while (is_symlink(descriptors / std::to_string(none_free.rlim_cur))) ++none_free.rlim_cur;
+    ASSERT_EQ(::prlimit(process, RLIMIT_NOFILE, &none_free, nullptr), 0);
+    source.send(++attempt, "begin_precopy {}");
+    source.await(Event::kFailed);
+    ASSERT_EQ(::prlimit(process, RLIMIT_NOFILE, &before, nullptr), 0);
+    ASSERT_TRUE(source.matches_reference(spec));
+  }
 }
 
 TEST_F(RealGuest, ASpecCanNameOnlyAnImageOfTheHosts) {

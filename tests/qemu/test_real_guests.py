@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import socket
 import threading
@@ -135,16 +136,75 @@ def held_in_handover(cluster, vm, host):
         yield migration
 
 
-def test_a_source_never_resumes_if_its_destination_may_have_run_the_guest(cluster, disk):
+def kill_controllers(cluster):
+    for folder in cluster.dir.glob("controller-*"):
+        cluster.kill(folder.name)
+
+
+def move_without_controllers(cluster, guest):
+    """The guest runs on host-1, and the store has yet to hear of that."""
+    give_test_points(cluster, "host-1")
+    with held(cluster, guest.name, "host-1", "host-1", "handover"), cluster.paused("host-1"):
+        kill_controllers(cluster)
+    assert guest.ask("write 1 11", host="host-1") == "ok"
+
+
+def test_a_source_never_resumes_if_its_destination_has_run_the_guest(cluster, disk):
     guest = Guest(cluster, "db", "--disk", disk)
-    assert guest.ask("write 1 11") == "ok"
     boot = guest.stat().boot
-    with held_in_handover(cluster, "db", "host-1"):
-        cluster.crash("host-1")
+    move_without_controllers(cluster, guest)
+    cluster.crash("host-1")
+    cluster.start_only(*(folder.name for folder in cluster.dir.glob("controller-*")))
     cluster.fence("host-1")
     eventually(lambda: guest.shown()["started_from"] == "restart", "the guest to be reported as restarted")
     assert guest.stat().boot != boot and guest.ask("read 1") == "ok 11"
     assert len(guest.qemu_pids()) == 1
+
+
+@pytest.mark.parametrize("then", ["fenced", "back with nothing"])
+@pytest.mark.parametrize("holder", ["host-0", "host-1"])
+def test_a_source_resumes_if_its_destinations_host_dies_before_it_runs_the_guest(cluster, disk, holder, then):
+    guest = Guest(cluster, "db", "--disk", disk, settings=BUSY)
+    assert guest.ask("write 1 11") == "ok"
+    boot = guest.stat().boot
+    with held_in_handover(cluster, "db", holder) as migration:
+        cluster.crash("host-1")
+    os.kill(cluster.program("host-0")["pid"], signal.SIGCONT)
+    if then == "fenced":
+        cluster.fence("host-1")
+    else:
+        shutil.rmtree(cluster.dir / "host-1/run")
+        cluster.start("host-1")
+    cluster.await_state("migration", migration, "FAILED")
+    assert (guest.shown()["host"], guest.stat().boot) == ("host-0", boot)
+    assert (guest.ask("read 1"), guest.ask("audit")) == ("ok 11", "ok 0 0 0")
+    assert len(guest.qemu_pids()) == 1
+
+
+def test_a_source_resumes_if_its_destinations_qemu_hangs_as_the_grant_arrives(cluster):
+    guest = Guest(cluster, "db")
+    boot = guest.stat().boot
+    with held_in_handover(cluster, "db", "host-1") as migration:
+        [qemu] = set(guest.qemu_pids()) & set(cluster.processes("host-1"))
+        os.kill(qemu, signal.SIGSTOP)
+    os.kill(cluster.program("host-1")["pid"], signal.SIGCONT)
+    cluster.await_state("migration", migration, "FAILED")
+    assert (guest.shown()["host"], guest.stat().boot) == ("host-0", boot)
+
+
+def test_a_guest_that_switches_itself_off_before_its_move_is_recorded_stays_off(cluster, disk):
+    guest = Guest(cluster, "db", "--disk", disk)
+    guest.stat()
+    move_without_controllers(cluster, guest)
+    cluster.run("vm", "console", "db", "--run-dir", cluster.dir / "host-1/run", input="poweroff -f\n")
+    eventually(lambda: not cluster.vm_processes("host-1"), "the guest's processes to exit")
+    cluster.crash("host-1")
+    cluster.run("up")
+    cluster.await_state("vm", "db", "STOPPED")
+    eventually(lambda: not cluster.json("migration", "list", "--state", "running"), "its migration to end")
+    assert not guest.qemu_pids()
+    cluster.run("vm", "start", "db")
+    assert guest.ask("read 1") == "ok 11"
 
 
 @pytest.mark.parametrize("host", ["host-0", "host-1"])
@@ -344,9 +404,7 @@ def test_no_synced_write_is_lost_when_a_guests_process_is_killed_in_any_phase(cl
         assert [guest.ask(f"read {slot}") for slot in range(1, value + 1)] == [f"ok {n}" for n in range(1, value + 1)]
         assert guest.ask("audit") == "ok 0 0 0"
         eventually(lambda: len(guest.qemu_pids()) == 1, "one QEMU to be left")
-        # A destination whose QEMU dies before the guest has run says so. One that is killed itself cannot.
-        may_have_run_there = phase == "cleanup" or (phase == "handover" and victim == "baton-qemu")
-        restarts = phase in ("precopy", "paused") if role == "source" else may_have_run_there
+        restarts = phase in ("precopy", "paused") if role == "source" else phase == "cleanup"
         assert (guest.stat().boot != boot) == restarts, phase
     cluster.run("vm", "stop", "db")
     qemu_img("check", "-r", "leaks", cluster.dir / "storage/images" / disk)

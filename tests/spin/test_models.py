@@ -331,6 +331,26 @@ def test_each_weakening_of_claims_is_caught_and_the_rare_steps_are_taken(search,
     assert result.failure == failure, result.output
 
 
+def test_a_real_guests_source_resumes_if_and_only_if_its_destination_is_known_never_to_have_run(search):
+    result = search("real_guest")
+    assert result.exhaustive_and_clean, result.output
+
+
+@pytest.mark.parametrize(
+    "mistake, failure",
+    [
+        ("RUNS_BEFORE_CLAIMING ONLY_COUNT_COPIES", "ran_twice"),
+        ("DEATH_MEANS_NEVER_RAN", "ran_twice"),
+        ("ONLY_A_REFUSAL_PROVES", "lost_memory"),
+        ("KILLS_BEFORE_WRITING", "lost_memory"),
+        ("ENDS_UNREAD", "lost_memory"),
+    ],
+)
+def test_each_weakening_of_a_real_guests_handover_is_caught(search, mistake, failure):
+    result = search("real_guest", mistake, cycles=False)
+    assert result.failure == failure, result.output
+
+
 # The second shows that no VM runs twice even if a device is slower than Baton takes it to be.
 @pytest.mark.parametrize("defines", ["", "INTENT_EXPIRES_EARLY ONLY_COUNT_COPIES"])
 def test_power_fencing_survives_late_cuts_silent_devices_and_dying_planners(search, defines):

@@ -76,9 +76,9 @@ class Guest:
     def shown(self):
         return self.cluster.json("vm", "show", self.name)
 
-    def ask(self, request):
+    def ask(self, request, host=None):
         """Has the shell on its console put a request to baton-guest. Waits for both to have started."""
-        return eventually(lambda: self._try_to_ask(request), f"{self.name} to answer {request}")
+        return eventually(lambda: self._try_to_ask(request, host), f"{self.name} to answer {request}")
 
     def type(self, command):
         """Its shell must have started."""
@@ -91,11 +91,11 @@ class Guest:
         marker = f"guest={self.name},debug-threads=on"
         return [pid for pid, command in self.cluster.processes().items() if marker in command]
 
-    def _try_to_ask(self, request):
+    def _try_to_ask(self, request, host):
         tag = uuid.uuid4().hex[:8]
         with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as console:
             console.settimeout(PATIENCE_S / 8)
-            console.connect(str(self.cluster.dir / self.shown()["host"] / "run" / self.name / "console.sock"))
+            console.connect(str(self.cluster.dir / (host or self.shown()["host"]) / "run" / self.name / "console.sock"))
             # What is typed before the shell has started is lost in part, so it is typed again when one starts.
             line = f"\necho {tag}:$(echo {request} | nc 127.0.0.1 7)=\n".encode()
             console.sendall(line)

@@ -398,6 +398,8 @@ def real_guest():
 
 def restarting_on_its_source(story):
     story.without("run").change("report", state="failed", reason="peer_lost").add("gave_up", 2.45, **VM, host="old-0")
+    destination = {**SOURCE, "role": "destination", "host": "new-0", "peer": "old-0"}
+    story.add("attempt granted", 2.455, **destination, phase="handover")
     story.change("drain_over", state="incomplete", blocked={"vm-0": "peer_lost"}).change("audit", host="old-0")
     return story.run("again", 4, "old-0", "restart", epoch=2, step=20, digest="0")
 
@@ -410,7 +412,8 @@ def test_a_real_guest_may_restart_only_after_a_crash_of_a_host_that_may_have_had
     assert of_promise_2(restarting_on_its_source(real_guest()).fault("crash", ["new-0"], 2.46, 3)) == []
     assert of_promise_2(restarting_on_its_source(real_guest()).fault("kill", ["new-0"], 2.46, 3))
     assert of_promise_2(restarting_on_its_source(real_guest()).fault("crash", ["new-1"], 2.46, 3))
-    assert of_promise_2(restarting_on_its_source(real_guest()).without("gave_up").fault("crash", ["new-0"], 2.46, 3))
+    never_granted = restarting_on_its_source(real_guest()).without("attempt granted")
+    assert of_promise_2(never_granted.fault("crash", ["new-0"], 2.46, 3))
     assert of_promise_2(restarting_on_its_source(Story()).fault("crash", ["new-0"], 2.46, 3))
 
 

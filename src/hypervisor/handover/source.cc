@@ -1,6 +1,8 @@
 // Carries out a source's commands (proto/baton/vm.proto), and enforces handover rules 3 and 4 whatever the agent does.
 #include "hypervisor/handover/source.h"
 
+#include <system_error>
+
 #include "hypervisor/peer_messages.h"
 
 namespace baton::handover {
@@ -67,8 +69,10 @@ void Source::check_devices() {
 
 void Source::check_backend() {
   if (!tracking() || given_up()) return;
-  std::string trouble = sender_.trouble();
-  if (trouble.empty()) return;
+  if (std::string trouble = sender_.trouble(); !trouble.empty()) fail_attempt(std::move(trouble));
+}
+
+void Source::fail_attempt(std::string trouble) {
   vm::Event event;
   event.set_failed(std::move(trouble));
   event.set_remedy(sender_.remedy());
@@ -124,7 +128,12 @@ void Source::on_begin_precopy(uint64_t attempt, const vm::BeginPrecopy& begin) {
 void Source::start_streams() {
   // These are late answers from an earlier attempt.
   sender_.take_statuses();
-  sender_.start_streams();
+  try {
+    sender_.start_streams();
+  } catch (const std::system_error& error) {
+    // The guest needs none of the descriptors or threads that the host is short of.
+    return fail_attempt(error.what());
+  }
   continuation_ = &Source::tell_precopying;
 }
 

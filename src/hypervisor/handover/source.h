@@ -46,6 +46,7 @@ class Source {
   void make_progress();
   void check_devices();
   void check_backend();
+  void fail_attempt(std::string trouble);
   void abandon_attempt();
 
   void on_begin_precopy(uint64_t attempt, const vm::BeginPrecopy& begin);

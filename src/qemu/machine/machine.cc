@@ -8,6 +8,7 @@
 
 #include "base/scheduling.h"
 #include "base/system_error.h"
+#include "hypervisor/backends.h"
 #include "qemu/machine/command_line.h"
 
 namespace baton::qemu {
@@ -115,7 +116,12 @@ void Machine::watch(hypervisor::Poller& poller) const {
   if (should_run_ && images_.taken() && !running() && !continuing_)
     poller.wake_by(std::max(continue_at_, Time::clock::now()));
   poller.wake_by(guest_announces_at_);
+  if (!hangs()) poller.wake_by(hangs_at());
   if (running() && monitor_.idle()) poller.wake_by(press_power_button_at_);
+}
+
+Time Machine::hangs_at() const {
+  return monitor_.idle() ? kNever : monitor_.silent_since() + hypervisor::kLongestSilenceOfQemu;
 }
 
 void Machine::on_wake(const hypervisor::Poller& poller) {
@@ -208,7 +214,8 @@ void Machine::migrate(const std::string& command, const Descriptor& socket) {
     migration_ = "failed";
     monitor_.post({.name = "closefd", .arguments = {{"fdname", "stream"}}, .on_error = [](const std::string&) {}});
   };
-  monitor_.post({.name = "getfd", .arguments = {{"fdname", "stream"}}, .descriptor = socket.get()});
+  monitor_.post(
+      {.name = "getfd", .arguments = {{"fdname", "stream"}}, .on_error = on_error, .descriptor = socket.get()});
   monitor_.post({.name = command, .arguments = {{"uri", "fd:stream"}}, .on_error = on_error});
 }
 

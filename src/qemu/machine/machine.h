@@ -48,6 +48,8 @@ class Machine {
   // It is known to run, with no command on its way that would stop it. QEMU says RESUME a moment before its
   // migration sees the guest as running, so `cont` must have been answered too.
   bool running() const { return running_ && !stopping_ && !continuing_; }
+  // It has owed an answer for kLongestSilenceOfQemu. That ends an attempt, but never the guest.
+  bool hangs() const { return Time::clock::now() >= hangs_at(); }
   void shut_down() { press_power_button_at_ = Time::clock::now(); }
 
   // `command` is migrate or migrate-incoming, and QEMU gets a copy of the socket for it.
@@ -67,6 +69,7 @@ class Machine {
 
  private:
   CommandLine command_line(int device_port, bool incoming) const;
+  Time hangs_at() const;
   void run(const std::string& from);
   void on_event(const std::string& name, const nlohmann::json& data);
   void keep_running();

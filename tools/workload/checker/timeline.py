@@ -54,7 +54,7 @@ class Timeline:
 
     def crashed_after(self, event):
         """When the host of that event next crashed, if ever. A real guest's paused copy is lost too if its destination
-        crashes after it has given up, and the guest then restarts."""
+        crashes after it has had the grant, and the guest then restarts."""
         hosts = {event["host"], self._lost_with.get(id(event))}
         crashes = (fault for fault in self.faults if fault.takes_copy(event["vm"], hosts))
         times = [fault.began for fault in crashes] + [
@@ -182,11 +182,12 @@ class Timeline:
         self.arrivals[event["vm"]].append(Arrival(event["t_all"], event["host"]))
         if pause := self._open_pause.pop(event["vm"], None):
             pause.run = event
-            if event["from"] == "restart" and pause.attempt and self._gave_up_in(pause):
+            if event["from"] == "restart" and pause.attempt and self._was_granted(pause.attempt):
                 self._lost_with[id(pause.stop)] = pause.attempt.destination
 
-    def _gave_up_in(self, pause):
-        return any(each["vm"] == pause.stop["vm"] and each["t"] >= pause.stop["t"] for each in self.events["gave_up"])
+    def _was_granted(self, attempt: Attempt) -> bool:
+        granted = (attempt.label, "destination", "handover")
+        return any((each["attempt"], each["role"], each["phase"]) == granted for each in self.events["attempt"])
 
     def _on_hollow_run(self, event):
         """No report tells of a recovery on another host, which follows a fence."""
