@@ -1,8 +1,8 @@
 # What the agent and a VM's processes both use. Like baton_vm_messages, it names no Protobuf runtime.
 baton_library(baton_vm_link
   SOURCES available_memory.cc disk/disk.cc
-          ipc/agent_link.cc ipc/channel.cc ipc/memory_file.cc ipc/run_folder.cc ipc/shared_layout.cc ipc/spawn.cc
-          ipc/vm_arguments.cc
+          ipc/agent_link.cc ipc/beat_process.cc ipc/channel.cc ipc/memory_file.cc ipc/run_folder.cc
+          ipc/shared_layout.cc ipc/spawn.cc ipc/vm_arguments.cc
   USES baton_base baton_vm_messages Threads::Threads)
 
 # It has no I/O, so the simulator links it too.

@@ -58,6 +58,9 @@ class Site:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGSTOP)
 
+    def await_check(self, host):
+        eventually(lambda: self.cluster.json("host", "show", host)["power"]["methods"][0]["checked"], "the check")
+
     def await_hold(self, host, hold):
         eventually(lambda: self.cluster.json("host", "show", host)["power"]["hold"] == hold, f"the hold {hold}")
 

@@ -1,5 +1,5 @@
-// A host's beat: a small file on the shared storage, which changes for as long as the host has guests that run and no
-// controller. It is the second opinion that keeps a sound host's power from being cut (docs/fencing.md).
+// A host's beat: a small file on the shared storage, which changes for as long as the host runs and has no controller.
+// It is the second opinion that keeps a sound host's power from being cut (docs/fencing.md).
 //
 // baton-beat writes it, since that outlives the agent. It also writes it once for each run, to show that it would.
 #pragma once
@@ -16,6 +16,10 @@ namespace baton::host {
 inline constexpr const char* kBeatsFolder = "beats";
 
 struct BeatFile {
+  // This interval gives notice of a reboot. Five such turns are the time that a machine is given to boot.
+  static constexpr uint32_t kNoticeMs = 4 * 60 * 1000;
+
+  // 0: the beat is withdrawn, so that its standing still shows nothing.
   uint64_t run = 0;
   uint32_t interval_ms = 0;
   uint64_t stamp = 0;

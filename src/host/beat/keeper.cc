@@ -1,24 +1,48 @@
-// A lock in the run directory shows whether one runs, whichever agent started it.
+// Writes the orders, and learns from baton-beat's lock file what has reached the storage.
 #include "host/beat/keeper.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
-#include <sys/wait.h>
+
+#include <thread>
 
 #include "base/descriptor.h"
 #include "base/log.h"
 #include "base/system_error.h"
-#include "hypervisor/ipc/spawn.h"
 
 namespace baton::host {
+namespace {
 
-BeatKeeper::BeatKeeper(const HostName& host, std::filesystem::path run_dir, const std::filesystem::path& storage_dir)
-    : run_dir_(std::move(run_dir)), orders_{.agent = ::getpid(), .host = host.value, .storage_dir = storage_dir} {
-  // So that one which an earlier agent started is told if it is no longer wanted.
-  orders_.interval_ms = BeatOrders::read(run_dir_).value_or(BeatOrders{}).interval_ms;
+namespace fs = std::filesystem;
+using hypervisor::BeatProcess;
+
+// The storage may hang.
+constexpr Duration kLongestWaitForNotice = 3s;
+
+}  // namespace
+
+BeatKeeper::BeatKeeper(HostName host, fs::path run_dir, const fs::path& storage_dir)
+    : host_(std::move(host)), run_dir_(std::move(run_dir)), process_(run_dir_) {
+  const std::optional<BeatOrders> earlier = BeatOrders::read(run_dir_);
+  has_beat_ = earlier.has_value();
+  orders_ = earlier.value_or(BeatOrders{.host = host_.value});
+  orders_.agent = ::getpid();
+  orders_.beat_from_ms = 0;
+  orders_.gives_notice = false;
+  orders_.storage_dir = storage_dir;
+  if (orders_.host != host_.value) orders_.interval_ms = 0;
+  // An earlier agent's baton-beat may have mounts that are gone, so each agent starts its own, with a new lock.
+  std::error_code ignored;
+  fs::remove(run_dir_ / BeatProcess::kLockFile, ignored);
+  keep();
 }
 
-void BeatKeeper::on_heartbeat(RunNumber run, const cluster::ControllerHeartbeat& heartbeat) try {
+void BeatKeeper::set_cluster(const ClusterId& cluster) {
+  // A former name's beat on another cluster's storage is out of reach.
+  if (std::exchange(orders_.cluster, cluster.value) != cluster.value) orders_.host = host_.value;
+}
+
+void BeatKeeper::on_heartbeat(RunNumber run, const cluster::ControllerHeartbeat& heartbeat) {
+  if (orders_.host != host_.value) return;
   const Time now = Time::clock::now();
   const Duration period = from_ms(heartbeat.heartbeat_ms());
   const bool is_news = std::exchange(orders_.interval_ms, heartbeat.beat_ms()) != heartbeat.beat_ms();
@@ -26,23 +50,42 @@ void BeatKeeper::on_heartbeat(RunNumber run, const cluster::ControllerHeartbeat&
   next_write_ = now + period / 4;
   orders_.run = run.value;
   orders_.beat_from_ms = to_ms((now + period * 3 / 2).time_since_epoch());
-  orders_.write(run_dir_);
-  if (heartbeat.beat_ms() != 0) start_unless_running();
+  has_beat_ = true;
+  orders_are_written_ = false;
+  keep();
+}
+
+void BeatKeeper::keep() try {
+  if (!has_beat_) return;
+  const fs::path lock = run_dir_ / BeatProcess::kLockFile;
+  if (const auto last = orders_.interval_ms == 0 ? last_beat_written(run_dir_) : std::nullopt; last && last->run == 0) {
+    fs::remove(lock);
+    fs::remove(run_dir_ / BeatOrders::kFile);
+    has_beat_ = false;
+    orders_.host = host_.value;
+    return;
+  }
+  // In a run directory that is full, the earlier orders still make a beat.
+  if (!orders_are_written_) orders_are_written_ = orders_.write(run_dir_);
+  if (!Descriptor{::open(lock.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600)})
+    throw_system_error("cannot open " + lock.string());
+  process_.start_if_missing();
+  if (!orders_are_written_) throw_system_error("cannot write to " + run_dir_.string(), EIO);
   has_warned_ = false;
 } catch (const std::system_error& error) {
   if (!std::exchange(has_warned_, true)) log::warning("cannot keep the host's beat", {{"error", error.what()}});
 }
 
-void BeatKeeper::start_unless_running() {
-  const std::filesystem::path path = run_dir_ / ".beat.lock";
-  const Descriptor lock{::open(path.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600)};
-  if (!lock) throw_system_error("cannot open " + path.string());
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return;
-  if (process_ != 0) ::waitpid(process_, nullptr, WNOHANG);
-  process_ = hypervisor::spawn({.path = std::filesystem::read_symlink("/proc/self/exe").replace_filename("baton-beat"),
-                                .arguments = {"--run-dir", run_dir_},
-                                .descriptors = {lock.get()},
-                                .own_process_group = true});
+void BeatKeeper::give_notice() {
+  if (orders_.interval_ms == 0) return;
+  orders_.gives_notice = true;
+  orders_are_written_ = false;
+  keep();
+  for (const Time limit = Time::clock::now() + kLongestWaitForNotice; Time::clock::now() < limit;) {
+    if (last_beat_written(run_dir_).value_or(BeatFile{}).interval_ms == BeatFile::kNoticeMs) return;
+    std::this_thread::sleep_for(10ms);
+  }
+  log::warning("the storage has not taken the beat's notice, so a slow reboot may have the host's power cut");
 }
 
 }  // namespace baton::host

@@ -1,6 +1,8 @@
-// baton-beat: writes the host's beat (beat_file.h). It ends once the host has neither an agent nor a VM.
+// baton-beat: writes the host's beat (beat_file.h). It never ends without a successor, unless it has withdrawn the
+// beat.
+#include <sys/stat.h>
+
 #include <csignal>
-#include <thread>
 
 #include "base/units.h"
 #include "base/version.h"
@@ -13,6 +15,7 @@ namespace baton::host {
 namespace {
 
 namespace fs = std::filesystem;
+using hypervisor::BeatProcess;
 
 constexpr Duration kLookEvery = 250ms;
 
@@ -52,29 +55,76 @@ Life liveliest_vm(const fs::path& run_dir) {
 bool write_beat(const BeatOrders& orders, const BeatFile& beat) try {
   const storage::Folder folder(orders.storage_dir);
   folder.require(ClusterId{orders.cluster});
-  folder.overwrite(BeatFile::path_of(orders.host), beat.text());
+  const std::string text = beat.text();
+  folder.overwrite(BeatFile::path_of(orders.host), text);
+  std::ignore = ::pwrite(BeatProcess::kLockFd, text.data(), text.size(), 0);
   return true;
 } catch (const std::exception&) {
   // The agent reports a storage that fails.
   return false;
 }
 
-void keep_beating(const fs::path& run_dir) {
-  BeatFile last;
-  for (BeatOrders orders;; std::this_thread::sleep_for(kLookEvery)) {
-    const std::optional<BeatOrders> latest = BeatOrders::read(run_dir);
-    orders = latest.value_or(orders);
+bool has_successor() {
+  struct stat lock {};
+  return ::fstat(BeatProcess::kLockFd, &lock) == 0 && lock.st_nlink == 0;
+}
+
+class Beater {
+ public:
+  explicit Beater(fs::path run_dir) : run_dir_(std::move(run_dir)) {}
+
+  // The machine may be going down, though its guests may run until it has. Newer orders show that it is not.
+  void on_signal() { signalled_under_ = orders_.beat_from_ms; }
+
+  // Returns whether to go on.
+  bool look() {
+    const std::optional<BeatOrders> latest = BeatOrders::read(run_dir_);
     const uint64_t now_ms = to_ms(Time::clock::now().time_since_epoch());
-    // Without its run directory it cannot see the VMs. A beat of no run is no evidence that they have stopped.
-    if (!latest || orders.interval_ms == 0) return void(write_beat(orders, {.stamp = now_ms}));
-    bool is_due = last.run != orders.run || last.interval_ms != orders.interval_ms;
-    if (now_ms >= std::max(orders.beat_from_ms, last.stamp + orders.interval_ms)) {
-      const Life vms = liveliest_vm(run_dir);
-      if (vms == Life::kGone && life_of(orders.agent) == Life::kGone) return;
-      is_due |= vms == Life::kRunning;
+    // Without its run directory it cannot see the VMs.
+    if (!latest) {
+      write({.stamp = now_ms});
+      return false;
     }
-    const BeatFile beat{orders.run, orders.interval_ms, now_ms};
-    if (is_due && write_beat(orders, beat)) last = beat;
+    orders_ = *latest;
+    orders_.gives_notice |= signalled_under_ == orders_.beat_from_ms;
+    // The next agent may lack the mount that this process has.
+    if (has_successor() && (!can_write_ || last_beat_written(run_dir_))) return false;
+    if (orders_.interval_ms == 0) return !write({.stamp = now_ms});
+
+    const BeatFile beat{orders_.run, orders_.stated_interval_ms(), now_ms};
+    bool is_due = beat.run != last_.run || beat.interval_ms != last_.interval_ms;
+    if (now_ms >= std::max(orders_.beat_from_ms, last_.stamp + orders_.interval_ms)) {
+      const Life vms = liveliest_vm(run_dir_);
+      if (vms == Life::kGone && life_of(orders_.agent) == Life::kGone) return !write({.stamp = now_ms});
+      is_due |= vms != Life::kStopped;
+    }
+    if (is_due) write(beat);
+    return true;
+  }
+
+ private:
+  bool write(const BeatFile& beat) {
+    can_write_ = write_beat(orders_, beat);
+    if (can_write_) last_ = beat;
+    return can_write_;
+  }
+
+  const fs::path run_dir_;
+  BeatOrders orders_;
+  BeatFile last_;
+  bool can_write_ = false;
+  // The `beat_from_ms` of the orders that it had at the last signal.
+  std::optional<uint64_t> signalled_under_;
+};
+
+void keep_beating(const fs::path& run_dir) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal : {SIGHUP, SIGINT, SIGTERM}) ::sigaddset(&signals, signal);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const timespec rest{.tv_nsec = kLookEvery.count()};
+  for (Beater beater(run_dir); beater.look();) {
+    if (::sigtimedwait(&signals, nullptr, &rest) == SIGTERM) beater.on_signal();
   }
 }
 
@@ -87,7 +137,5 @@ int main(int argc, char** argv) {
     std::fputs("baton-beat is a part of a host, which baton-host starts. See `baton fencing --help`.\n", stderr);
     return 2;
   }
-  // If it ended before the VMs did, their host could lose its power.
-  for (const int signal : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal, SIG_IGN);
   baton::host::keep_beating(argv[2]);
 }

@@ -12,9 +12,15 @@ namespace {
 // An agent says `attach` at once, so the callers that linger are strays. One that is dropped by mistake dials again.
 constexpr size_t kMostCallers = 8;
 
+// The VM's lock is a file in its own folder there.
+std::filesystem::path run_dir() {
+  std::error_code ignored;
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(kLockFd), ignored).parent_path().parent_path();
+}
+
 }  // namespace
 
-AgentLink::AgentLink() : channel_(Descriptor{kChannelFd}), listener_(kAgentListenerFd) {}
+AgentLink::AgentLink() : channel_(Descriptor{kChannelFd}), listener_(kAgentListenerFd), beat_(run_dir()) {}
 
 void AgentLink::tell(const vm::Event& event, Descriptor attached) {
   if (channel_) channel_->queue(event, std::move(attached));
@@ -31,13 +37,26 @@ void AgentLink::flush() {
 
 void AgentLink::watch(Poller& poller) const {
   if (channel_) return poller.watch(*channel_);
+  poller.wake_by(next_look_at_beat_);
   poller.watch(listener_.get());
   for (const Channel& caller : callers_) poller.watch(caller);
 }
 
 void AgentLink::on_wake(const Poller& poller) {
-  if (!channel_) return hear_callers(poller);
+  if (!channel_) {
+    keep_the_beat();
+    return hear_callers(poller);
+  }
   if (poller.ready(channel_->fd())) channel_->receive();
+}
+
+void AgentLink::keep_the_beat() try {
+  const Time now = Time::clock::now();
+  if (now < next_look_at_beat_) return;
+  next_look_at_beat_ = now + BeatProcess::kLookEvery;
+  beat_.start_if_missing();
+} catch (const std::system_error&) {
+  // It is tried again at the next look.
 }
 
 void AgentLink::hear_callers(const Poller& poller) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "baton/vm.pb.h"
+#include "hypervisor/ipc/beat_process.h"
 #include "hypervisor/ipc/poller.h"
 #include "hypervisor/ipc/shared_layout.h"
 
@@ -35,12 +36,15 @@ class AgentLink {
 
  private:
   void hear_callers(const Poller& poller);
+  void keep_the_beat();
 
   std::optional<Channel> channel_;
   Descriptor listener_;
   // Connections that have yet to say `attach`, oldest first; and the one that has.
   std::list<Channel> callers_;
   std::optional<Channel> successor_;
+  BeatProcess beat_;
+  Time next_look_at_beat_;
 };
 
 }  // namespace baton::hypervisor
