@@ -70,7 +70,6 @@ Hollow hosts use a shell script as their agent. With `fence_ipmilan`, the readin
 
 - No real BMC, outlet or NFS mount has been tried. The beat relies on a mount that checks a file afresh when it is opened.
 - Hollow hosts have no shared storage, so they have no beat and are never cut. As witnesses they answer nothing, so a real host among many hollow ones is held as `no_second_opinion`.
-- An independent test had a sound host cut that ran no guest: its agent was stopped, and its stopped VM was then started. A beat for the kernel alone would
-  prevent that, but would leave the VM down until a person acted. We kept the cut, since it harms no guest, and the manual says so.
+- We first kept the cut of a sound host that ran no guest, since it harms none. [That has changed](what-cuts-power.md).
 - Only the planner runs agents, so a controller that lacks the credentials shows that only once it plans.
 - The reserve is one share of the whole fleet. Its first use at a controller counts every host once, on the core thread.

@@ -15,6 +15,8 @@ from support.api import Api
         ("fence_apc ip=127.0.0.1 plug=1,2 trusted", "the value of plug"),
         ("fence_ipmilan ip=-v", "the value of ip"),
         ("fence_apc ip=127.0.0.1 plug=1", "mark it as trusted"),
+        ("fence_idrac ip=127.0.0.1 plug=1 trusted", "only an outlet"),
+        ("fence_ilo4 ip=127.0.0.1 plug=1 trusted", "only an outlet"),
         ("fence_redfish ip=127.0.0.1", "systems_uri"),
         ("../bin/fence_x ip=127.0.0.1 trusted", "with no path"),
         ("fence_ipmilan ip=127.0.0.1 credentials=../key", "with no path"),

@@ -33,7 +33,8 @@ baton_test(simulator_test SLOW
 string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)
 target_compile_definitions(simulator_test PRIVATE BATON_SANITIZED=${sanitized})
 baton_test(fencing_test
-  SOURCES fencing/brakes_test.cc fencing/faults_test.cc fencing/power_grid.cc fencing/restarts_test.cc scenarios/stage.cc
+  SOURCES fencing/brakes_test.cc fencing/evidence_test.cc fencing/faults_test.cc fencing/power_grid.cc
+          fencing/restarts_test.cc scenarios/stage.cc
   USES baton_simulator)
 target_compile_definitions(fencing_test PRIVATE BATON_SANITIZED=${sanitized})
 # Addresses and hash seeds differ between processes, and must make no difference.

@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "control/parts.h"
+#include "control/power/agent_flags.h"
 #include "control/power/agent_options.h"
 #include "control/requests/checks.h"
 #include "control/requests/etags.h"
@@ -28,16 +29,17 @@ void check(const v1::PowerDevice& device, Checks& checks) {
                                                    "may not begin with '-'",
                                                    key));
   }
+  const std::string problem = problem_with_flags(device.options());
+  checks.that(problem.empty(), problem);
   checks.that(device.options().contains("ip"), "a device needs the option ip");
   checks.that(device.credentials().empty() || is_valid_name(device.credentials()),
               "credentials must be the name of a file in the controllers' --fence-credentials, with no path");
   const bool is_redfish = device.agent() == kRedfishAgent;
   checks.that(!is_redfish || (device.options().contains("systems_uri") && device.options().at("systems_uri")[0] == '/'),
               "fence_redfish needs systems_uri, such as /redfish/v1/Systems/1, since a BMC may have several systems");
-  // fence_ipmilan takes a plug for the address.
-  const bool is_bmc = is_redfish || device.agent() == kIpmiAgent;
-  checks.that(!is_bmc || !device.options().contains("plug"), "only an outlet has the option plug");
-  checks.that(is_bmc || device.trusted(),
+  checks.that(is_outlet(device) || !device.options().contains("plug"),
+              "only an outlet has the option plug, and this agent drives a BMC");
+  checks.that(is_redfish || device.agent() == kIpmiAgent || device.trusted(),
               "only the devices of fence_ipmilan and fence_redfish can say whose they are. Make sure of this one's "
               "cabling, and mark it as trusted");
 }
@@ -65,8 +67,11 @@ absl::Status validate_devices(const v1::SetPowerDevicesRequest& request) {
 
 // A method that the host already has keeps its check, so that to repeat a whole fleet's settings changes nothing.
 cluster::PowerRecord with_methods(const v1::SetPowerDevicesRequest::Host& given, const Host& host,
-                                  const PowerTable& table) {
+                                  const PowerTable& table, uint64_t generation) {
   cluster::PowerRecord record;
+  record.set_generation(generation);
+  record.set_checked_run(table.of(host).record.checked_run());
+  record.set_read_off_in(table.of(host).record.read_off_in());
   record.set_firmware_uuid(host.record.machine().firmware_uuid());
   *record.mutable_mac_addresses() = host.record.machine().mac_addresses();
   for (const v1::PowerMethod& wanted : given.methods()) {
@@ -74,7 +79,8 @@ cluster::PowerRecord with_methods(const v1::SetPowerDevicesRequest::Host& given,
       const auto same = [](const auto& left, const auto& right) {
         return google::protobuf::util::MessageDifferencer::Equals(left, right);
       };
-      return had.checked() && had.problem().empty() && std::ranges::equal(had.devices(), wanted.devices(), same);
+      return table.is_checked(had, host) && had.problem().empty() &&
+             std::ranges::equal(had.devices(), wanted.devices(), same);
     };
     v1::PowerMethod& method = *record.add_methods();
     *method.mutable_devices() = wanted.devices();
@@ -90,8 +96,11 @@ absl::StatusOr<Calls::Write> plan_devices(const Parts& parts, const v1::SetPower
   for (const auto& given : request.hosts()) {
     const Host* host = context.fleet.host(given.name());
     if (!host) return not_found("host", given.name());
+    if (host->record.removed() && !given.methods().empty())
+      return refused("host {} has been removed; give it devices once it has joined again", host->name);
     write.names.push_back(host->name);
-    swap_in(write.transaction, keys::kPower + host->name, table.of(*host).revision, with_methods(given, *host, table));
+    swap_in(write.transaction, keys::kPower + host->name, table.of(*host).revision,
+            with_methods(given, *host, table, context.store.position().generation()));
   }
   const Calls::Subjects subjects{"power devices", {write.names.begin(), write.names.end()}};
   write.decides = {subjects};
@@ -114,6 +123,7 @@ absl::Status validate_policy(const v1::FencingPolicy& policy) {
 absl::StatusOr<Calls::Write> plan_policy(const Parts& parts, const v1::SetFencingRequest& request) {
   cluster::FencingRecord record = parts.power.table.fencing();
   record.mutable_policy()->MergeFrom(request.policy());
+  if (request.policy().has_max_cuts()) record.set_generation(parts.context.store.position().generation());
   const Calls::Subjects subject{"fencing policy"};
   Calls::Write write{.names = {"policy"}, .detail = request.policy().ShortDebugString(), .decides = {subject}};
   swap_in(write.transaction, keys::kFencing, parts.power.table.fencing_revision(), record);

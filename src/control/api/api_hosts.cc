@@ -119,6 +119,9 @@ absl::StatusOr<Calls::Write> plan_remove(const Parts& parts, const v1::ChangeReq
   record.clear_instances();
   Calls::Write write{.names = {name}};
   swap_in(write.transaction, keys::kHost + name, host->revision, record);
+  // A machine that joins under this name may be cabled otherwise.
+  if (const Revision devices = parts.power.table.of(*host).revision; devices != 0)
+    swap_in(write.transaction, keys::kPower + name, devices, cluster::PowerRecord{});
   return write;
 }
 

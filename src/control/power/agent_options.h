@@ -56,4 +56,13 @@ inline bool is_agent_name(std::string_view name) {
 inline constexpr std::string_view kIpmiAgent = "fence_ipmilan";
 inline constexpr std::string_view kRedfishAgent = "fence_redfish";
 
+// Those of fence-agents 4.12 that drive one machine's BMC. They take a `plug` without a word, and switch no outlet by
+// it.
+inline bool is_bmc_agent(std::string_view name) {
+  constexpr auto kOthers = std::to_array<std::string_view>(
+      {"fence_alom", "fence_amt", "fence_amt_ws", "fence_drac", "fence_idrac", "fence_imm", "fence_rsa", "fence_rsb"});
+  const bool is_ilo = name.starts_with("fence_ilo") && name != "fence_ilo_moonshot";
+  return is_ilo || name.starts_with(kIpmiAgent) || name == kRedfishAgent || std::ranges::count(kOthers, name) > 0;
+}
+
 }  // namespace baton::control

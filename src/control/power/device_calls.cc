@@ -14,7 +14,7 @@ void count(MethodResult& total, const v1::PowerDevice& device, const PowerDevice
   using enum PowerDevices::State;
   total.on += result.state == kOn;
   total.off += result.state == kOff;
-  total.machine_is_on |= result.state == kOn && !device.options().contains("plug");
+  total.machine_is_on |= result.state == kOn && !is_outlet(device);
   total.names_other_machine |= result.state == kOtherMachine;
   if (result.state != kOn && result.state != kOff) total.error = describe(device) + ": " + result.error;
 }
@@ -59,7 +59,7 @@ void DeviceCalls::call(const Host& host, const std::vector<v1::PowerMethod>& met
   ++under_way_;
   for (const v1::PowerMethod& method : methods) {
     const size_t index = gathering->results.size();
-    gathering->results.push_back({.method = method});
+    gathering->results.push_back({.method = method, .began = context_.now()});
     for (const v1::PowerDevice& device : method.devices()) {
       ++gathering->awaited;
       const std::string uuid = device.trusted() ? "" : host.record.machine().firmware_uuid();

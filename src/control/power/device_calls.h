@@ -10,6 +10,8 @@ namespace baton::control {
 
 struct MethodResult {
   v1::PowerMethod method;
+  // No answer is older than this.
+  Time began;
   // How many of its devices gave each answer. The rest failed.
   int on = 0;
   int off = 0;

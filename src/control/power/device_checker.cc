@@ -22,7 +22,10 @@ DeviceChecker::DeviceChecker(Context& context, const Membership& membership, con
       schedule_(context, membership, [this](const Host& host) { check(host); }) {}
 
 void DeviceChecker::on_devices(const Host& host) {
-  if (!calls_.available() || !table_.has_devices(host) || !host.up()) return;
+  if (!calls_.available() || !table_.has_devices(host)) return;
+  if (host.record.removed()) return schedule_.visit_within(host, 0s);
+  if (!host.up() || table_.predates_restore(host)) return;
+  if (table_.of(host).record.checked_run() != host.record.run()) return schedule_.visit_within(host, 0s);
   const auto& methods = table_.of(host).record.methods();
   const auto is_new = [&](const v1::PowerMethod& method) {
     return method.problem().empty() && (!method.checked() || !table_.doubt_about(method, host).empty());
@@ -34,8 +37,11 @@ void DeviceChecker::on_devices(const Host& host) {
 }
 
 void DeviceChecker::check(const Host& host) {
-  if (!host.up() || !table_.has_devices(host) || !under_way_.insert(&host).second) return;
+  if (!table_.has_devices(host)) return;
   const Revisions began = revisions_of(host);
+  // An earlier version left them, or they were given as the host was removed.
+  if (host.record.removed()) return write(host, began, {});
+  if (!host.up() || !under_way_.insert(&host).second) return;
   const auto methods = [this, &host, began] {
     std::vector<v1::PowerMethod> free_of_doubt;
     if (began != revisions_of(host)) return free_of_doubt;
@@ -56,27 +62,31 @@ void DeviceChecker::on_results(const Host& host, Revisions began, const std::vec
 
   cluster::PowerRecord record = table_.of(host).record;
   bool failed = false;
-  bool changed = false;
+  bool changed = record.checked_run() != host.record.run();
+  record.set_checked_run(host.record.run());
   for (v1::PowerMethod& method : *record.mutable_methods()) {
     const auto result = std::ranges::find(results, describe(method), [](auto& each) { return describe(each.method); });
     const bool was_read = result != results.end();
     const bool passed = was_read && result->all_on();
     const bool reads_off = was_read && result->off > 0;
     failed |= !passed;
-    if (method.checked() && reads_off && failing_for < kTimeToMissAHost) continue;
+    const bool was_checked = table_.is_checked(method, host);
+    if (was_checked && reads_off && failing_for < kTimeToMissAHost) continue;
     const std::string problem = !was_read   ? table_.doubt_about(method, host)
                                 : reads_off ? describe(method) + ": it reads off, though the host is up"
                                             : result->error;
     // One that only fails to answer is still the right one.
-    const bool checked = passed || (method.checked() && was_read && !reads_off && !result->names_other_machine);
+    const bool checked = passed || (was_checked && was_read && !reads_off && !result->names_other_machine);
     changed |= checked != method.checked() || problem != method.problem();
     method.set_checked(checked);
     method.set_problem(problem);
   }
   if (!failed) failures_.erase(&host);
   schedule_.visit_within(host, failed ? std::clamp(failing_for / 2, kShortestRetry, kLongestRetry) : kCheckEvery);
-  if (!changed) return;
+  if (changed) write(host, began, record);
+}
 
+void DeviceChecker::write(const Host& host, Revisions began, const cluster::PowerRecord& record) {
   store::Transaction transaction{.conditions = {{.key = keys::kHost + host.name, .revision = began.host}}};
   swap_in(transaction, keys::kPower + host.name, began.devices, record);
   context_.commit(std::move(transaction), [this, &host](const store::Outcome& outcome) {

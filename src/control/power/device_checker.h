@@ -1,5 +1,5 @@
 // While a host is up, the planner checks that each of its power devices answers, names its machine, and reads "on".
-// It does so when they are given, daily after that, and more often while one fails.
+// It does so when they are given, at each new run of the host, daily after that, and more often while one fails.
 #pragma once
 
 #include "control/cluster/membership.h"
@@ -31,6 +31,7 @@ class DeviceChecker {
 
   Revisions revisions_of(const Host& host) const { return {host.revision, table_.of(host).revision}; }
   void check(const Host& host);
+  void write(const Host& host, Revisions began, const cluster::PowerRecord& record);
   void on_results(const Host& host, Revisions began, const std::vector<MethodResult>& results);
 
   Context& context_;

@@ -5,6 +5,7 @@
 
 #include "control/fencing/fence.h"
 #include "control/state/keys.h"
+#include "host/beat/beat_file.h"
 
 namespace baton::control {
 namespace {
@@ -24,7 +25,7 @@ constexpr Duration kMissedApart = 10s;
 std::string identity_of(const Host& host, const PowerTable& table) {
   std::string identity = fmt::format("{} {}", host.record.run(), host.record.reachability_changed_at());
   for (const v1::PowerMethod& method : table.of(host).record.methods())
-    identity += fmt::format(";{} {}", describe(method), method.checked());
+    identity += fmt::format(";{} {}", describe(method), table.is_checked(method, host));
   return identity;
 }
 
@@ -36,6 +37,11 @@ int32_t highest_priority_on(const Host& host) {
   return highest;
 }
 
+bool is_on_record_as_off(const Host& host, const PowerTable& table) {
+  const uint64_t absence = table.of(host).record.read_off_in();
+  return absence != 0 && absence == host.record.reachability_changed_at();
+}
+
 // It is probably being rebooted or flashed.
 bool is_expected_to_be_silent(const Host& host, const Fleet& fleet) {
   return host.vms.empty() && is_out_for_maintenance(host, fleet);
@@ -43,10 +49,10 @@ bool is_expected_to_be_silent(const Host& host, const Fleet& fleet) {
 
 }  // namespace
 
-const v1::PowerMethod* Fencer::Suspect::off_by() const {
+const MethodResult* Fencer::Suspect::off_by() const {
   if (std::ranges::any_of(reading, &MethodResult::machine_is_on)) return nullptr;
   const auto off = std::ranges::find_if(reading, &MethodResult::all_off);
-  return off == reading.end() ? nullptr : &off->method;
+  return off == reading.end() ? nullptr : &*off;
 }
 
 Fencer::Fencer(Context& context, Helpers helpers)
@@ -98,6 +104,9 @@ void Fencer::review(const Host& host) {
   count(suspect);
   if (is_expected_to_be_silent(host, context_.fleet)) return record_hold(suspect, {});
   const std::optional<PowerHold> hold = advance(suspect);
+  if (hold) suspect.ready_since.reset();
+  // Otherwise its fence is at hand, and that write would only be in the way.
+  if (hold || left > 0s) record_read_as_off(suspect);
   if (hold && left <= 0s) record_hold(suspect, holds_up_a_vm(host) ? *hold : PowerHold{});
 }
 
@@ -107,28 +116,33 @@ std::optional<PowerHold> Fencer::advance(Suspect& suspect) {
   const Time now = context_.now();
   const SecondOpinion::Opinion opinion = helpers_.second_opinion.on(host);
   if (helpers_.reports.refused_agent(host.name)) suspect.called_at = now;
-  const bool seems_alive = std::max(opinion.alive_at, suspect.called_at) >
-                           now - std::max(table.wait(), SecondOpinion::time_to_tell(table.beat_interval()));
+  const Duration time_to_tell = SecondOpinion::time_to_tell(std::max(table.beat_interval(), opinion.interval));
+  const Host* later_name = table.machines().later_name_of(host);
+  const bool seems_alive =
+      later_name || std::max(opinion.alive_at, suspect.called_at) > now - std::max(table.wait(), time_to_tell);
   const bool is_due = wait_left(host) <= 0s && !seems_alive;
   set_about_to_be_fenced(suspect, suspect.off_by() && !seems_alive && wait_left(host) <= kMissedApart);
   std::optional<PowerHold> partition = suspect.off_by() ? std::nullopt : partition_around(suspect);
 
-  if (const v1::PowerMethod* method = suspect.off_by()) {
-    // Only the operator's word says that it is this host's, so a beat gets the time to show that it is not.
-    const bool may_be_contradicted = std::ranges::any_of(method->devices(), &v1::PowerDevice::trusted) &&
-                                     opinion.watched_for <= SecondOpinion::time_to_tell(table.beat_interval());
-    if (is_due && !may_be_contradicted && !suspect.busy)
-      suspect.read_at > now - kFreshFor ? fence(suspect) : read(suspect);
-  } else if (!suspect.busy &&
-             suspect.read_at < now - std::max(kReadEvery, kRestForEachSuspect * std::ssize(suspects_))) {
+  const MethodResult* off = suspect.off_by();
+  // Only the operator's word says that it is this host's, so a beat gets the time to show that it is not.
+  const bool may_be_contradicted = off && is_trusted(off->method) && opinion.watched_for <= time_to_tell;
+  const Duration rest = std::max(kReadEvery, kRestForEachSuspect * std::ssize(suspects_));
+  if (!suspect.busy && off && is_due && !may_be_contradicted) {
+    if (ensure_fresh(suspect, *off)) fence(suspect);
+  } else if (!suspect.busy && suspect.read_at < now - rest) {
     read(suspect);
   }
 
+  if (later_name) {
+    return PowerHold{v1::HostPower::SEEN_ALIVE,
+                     fmt::format("its machine is now host {}; see the runbook on renaming a host", later_name->name)};
+  }
   if (partition) return partition;
   if (seems_alive) {
     return PowerHold{v1::HostPower::SEEN_ALIVE,
                      opinion.alive_at != Time::min()
-                         ? "its guests are seen to run; mend its agent, or that agent's network"
+                         ? "the machine or its guests are seen to run; mend its agent, or that agent's network"
                          : "an agent is asking for its name; `baton host show` says why it is refused"};
   }
   return is_due && !suspect.off_by() ? cut_unless_braked(suspect, opinion) : std::nullopt;
@@ -143,6 +157,14 @@ std::optional<PowerHold> Fencer::partition_around(Suspect& suspect) const {
   return PowerHold{v1::HostPower::PARTITION, "a partition is just ending, so the wait has begun again"};
 }
 
+// A planner that is new gives it the whole time again.
+bool Fencer::may_be_booting(const Suspect& suspect, const SecondOpinion::Opinion& opinion) const {
+  const Duration time_to_boot = SecondOpinion::time_to_tell(from_ms(host::BeatFile::kNoticeMs));
+  const bool was_off = suspect.was_read_as_off || is_on_record_as_off(suspect.host, helpers_.table);
+  return (opinion.gave_notice || was_off) &&
+         (opinion.watched_for < time_to_boot || opinion.alive_at > context_.now() - time_to_boot);
+}
+
 std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const SecondOpinion::Opinion& opinion) {
   if (!holds_up_a_vm(suspect.host)) return PowerHold{};
   if (suspect.busy) return std::nullopt;
@@ -151,15 +173,25 @@ std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const Secon
                      "none of its power devices has passed its check; cut its power yourself, and fence it"};
   }
   // A device that does not answer is sent no cut, which it might carry out at any later time.
-  std::vector<const v1::PowerMethod*> answering;
+  std::vector<const MethodResult*> answering;
   for (const MethodResult& result : suspect.reading) {
-    if (result.error.empty() && result.on > 0) answering.push_back(&result.method);
+    if (result.error.empty() && result.on > 0) answering.push_back(&result);
   }
   if (answering.empty()) {
     return PowerHold{v1::HostPower::POWER_UNKNOWN, "its power cannot be read; if you know that it is off, fence it. " +
                                                        suspect.reading.front().error};
   }
   if (auto hold = helpers_.brakes.on_cutting(suspect.host)) return hold;
+  if (may_be_booting(suspect, opinion)) {
+    return PowerHold{v1::HostPower::MAINTENANCE,
+                     fmt::format("{}, so it may be rebooting; wait, or cut its power yourself and fence it",
+                                 opinion.gave_notice ? "its agent was told to stop" : "its power has come back")};
+  }
+  if (opinion.is_withdrawn) {
+    return PowerHold{v1::HostPower::NO_SECOND_OPINION,
+                     "it has no beat, as when its agent ends while no guest runs, so it may be sound; start its agent, "
+                     "or cut its power yourself and fence it"};
+  }
   if (!opinion.has_stopped) {
     if (opinion.watched_for < 2 * SecondOpinion::time_to_tell(helpers_.table.beat_interval())) return std::nullopt;
     return PowerHold{v1::HostPower::NO_SECOND_OPINION,
@@ -170,29 +202,66 @@ std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const Secon
                      "it still reads on after a cut; cut its power yourself, and fence it"};
   }
   const std::shared_ptr<Suspect> other = being_cut_.lock();
-  if (other && (other->busy || (other->off_by() && other->read_at > context_.now() - kFreshFor))) return std::nullopt;
-  // It may have gone off meanwhile, and a needless cut that fails would keep it out for minutes.
-  if (suspect.read_at <= context_.now() - kFreshFor) {
-    read(suspect);
+  if (other && (other->busy || (other->off_by() && other->read_at > context_.now() - kFreshFor))) {
+    suspect.ready_since.reset();
     return std::nullopt;
   }
-  const v1::PowerMethod& method = *answering[suspect.cuts_tried % answering.size()];
+  const MethodResult& result = *answering[suspect.cuts_tried % answering.size()];
+  // It may have gone off meanwhile, and a needless cut that fails would keep it out for minutes.
+  if (!ensure_others_are_still_off(suspect) || !ensure_fresh(suspect, result)) return std::nullopt;
+  suspect.ready_since.reset();
   if (++suspect.cuts_tried % answering.size() == 0) suspect.next_cut = context_.now() + kRestAfterAllFailed;
-  record_intent(suspect, method);
+  record_intent(suspect, result.method);
   return std::nullopt;
 }
 
-void Fencer::read(Suspect& suspect) {
+// A reading is as old as its start. If one of all the methods takes too long, as beside a BMC that is silent, the
+// method that matters is read again alone. A method that is slow in itself has then said the same twice running.
+bool Fencer::ensure_fresh(Suspect& suspect, const MethodResult& result) {
+  const Time oldest = context_.now() - kFreshFor;
+  const bool has_just_ended = suspect.read_at > oldest;
+  const std::string method = describe(result.method);
+  if (result.began > oldest || (has_just_ended && suspect.read_alone == method)) return true;
+  read(suspect, has_just_ended && suspect.read_alone.empty() ? method : "");
+  return false;
+}
+
+// Those that are off do not count toward a partition, but their power may have come back.
+bool Fencer::ensure_others_are_still_off(Suspect& suspect) {
+  const Time since = suspect.ready_since.value_or(context_.now());
+  suspect.ready_since = since;
+  std::set<const Host*, ByName> outdated;
+  for (const auto& [host, other] : suspects_) {
+    const MethodResult* off = other->off_by();
+    if (off && off->began < since && !is_expected_to_be_silent(*host, context_.fleet)) outdated.insert(host);
+  }
+  for (const Host* host : outdated) {
+    if (Suspect& other = *suspects_.at(host); !other.busy) read(other);
+  }
+  return outdated.empty();
+}
+
+void Fencer::read(Suspect& suspect, const std::string& alone) {
   suspect.busy = true;
-  const auto methods = [this, &host = suspect.host, ref = ref(suspect)] {
-    return ref.expired() ? std::vector<v1::PowerMethod>{} : helpers_.table.usable_methods(host);
+  const auto methods = [this, &host = suspect.host, ref = ref(suspect), alone] {
+    std::vector<v1::PowerMethod> usable = helpers_.table.usable_methods(host);
+    std::erase_if(usable,
+                  [&](const auto& each) { return ref.expired() || (!alone.empty() && describe(each) != alone); });
+    return usable;
   };
-  helpers_.calls.read(suspect.host, DeviceCalls::kFencing, methods, [this, ref = ref(suspect)](auto results) {
+  helpers_.calls.read(suspect.host, DeviceCalls::kFencing, methods, [this, ref = ref(suspect), alone](auto results) {
     const std::shared_ptr<Suspect> suspect = ref.lock();
     if (!suspect) return;
     suspect->busy = false;
-    suspect->reading = std::move(results);
+    const auto earlier = std::ranges::find(suspect->reading, alone, [](auto& each) { return describe(each.method); });
+    if (earlier != suspect->reading.end() && !results.empty()) {
+      *earlier = std::move(results.front());
+    } else {
+      suspect->reading = std::move(results);
+    }
     suspect->read_at = context_.now();
+    suspect->read_alone = alone;
+    suspect->was_read_as_off |= suspect->off_by() != nullptr;
     count(*suspect);
     schedule_.visit_within(suspect->host, 0s);
   });
@@ -201,6 +270,7 @@ void Fencer::read(Suspect& suspect) {
 void Fencer::record_intent(Suspect& suspect, const v1::PowerMethod& method) {
   const Host& host = suspect.host;
   const PowerTable& table = helpers_.table;
+  const Fleet& fleet = context_.fleet;
   suspect.busy = true;
   suspect.confirmed_cut.reset();
   being_cut_ = ref(suspect);
@@ -213,10 +283,13 @@ void Fencer::record_intent(Suspect& suspect, const v1::PowerMethod& method) {
   fencing.mutable_cuts()->Assign(recent.begin(), recent.end());
   if (!has_been_cut(host)) fencing.add_cuts(context_.clock.now_ms());
 
-  store::Transaction transaction{
-      .conditions = {helpers_.membership.term(),
-                     context_.store.in_this_timeline(),
-                     {.key = keys::kPower + host.name, .revision = table.of(host).revision}}};
+  store::Transaction transaction{.conditions = {helpers_.membership.term(),
+                                                context_.store.in_this_timeline(),
+                                                {.key = keys::kPower + host.name, .revision = table.of(host).revision},
+                                                // A cordon that the mirror lacks has written one of these two.
+                                                fleet.no_new_cordons(),
+                                                {.key = keys::kBooking + host.name,
+                                                 .revision = std::min(host.booking.revision, fleet.caught_up())}}};
   swap_in(transaction, keys::kHost + host.name, host.revision, record);
   swap_in(transaction, keys::kFencing, table.fencing_revision(), fencing);
   const std::pair pending{host.record.cut_pending_until(), record.cut_pending_until()};
@@ -224,6 +297,7 @@ void Fencer::record_intent(Suspect& suspect, const v1::PowerMethod& method) {
     const std::shared_ptr<Suspect> suspect = ref.lock();
     if (!suspect) return;
     const bool still_wanted = context_.now() < decided + kFreshFor &&
+                              !is_out_for_maintenance(suspect->host, context_.fleet) &&
                               !helpers_.reports.refused_agent(suspect->host.name) &&
                               helpers_.second_opinion.on(suspect->host).alive_at < decided;
     if (committed(outcome) && still_wanted) return cut(*suspect, method, decided + kLongestCut, pending);
@@ -258,7 +332,7 @@ void Fencer::fence(Suspect& suspect) {
   const Host& host = suspect.host;
   suspect.busy = true;
   cluster::HostRecord record = host.record;
-  record.set_fenced_through(describe(*suspect.off_by()));
+  record.set_fenced_through(describe(suspect.off_by()->method));
   // That cut has arrived. An earlier one still may.
   if (suspect.confirmed_cut && suspect.confirmed_cut->second == record.cut_pending_until())
     record.set_cut_pending_until(suspect.confirmed_cut->first);
@@ -275,17 +349,30 @@ void Fencer::record_hold(Suspect& suspect, const PowerHold& hold) {
   const Host& host = suspect.host;
   const PowerTable::Row& row = helpers_.table.of(host);
   const uint64_t absence = host.record.reachability_changed_at();
-  const bool is_stored = hold.why == (row.record.absence() == absence ? row.record.why() : "");
-  if (is_stored || context_.now() < suspect.next_hold_write || hold_writes_ == kMostHoldWrites) return;
-  suspect.next_hold_write = context_.now() + kRestAfterHoldWrite;
+  if (hold.why == (row.record.absence() == absence ? row.record.why() : "")) return;
   cluster::PowerRecord record = row.record;
   record.set_hold(hold.kind);
   record.set_why(hold.why);
   record.set_absence(absence);
+  write_row(suspect, record, hold.why);
+}
+
+// So that the next planner knows too that the host is booting, should its power come back.
+void Fencer::record_read_as_off(Suspect& suspect) {
+  if (!suspect.was_read_as_off || is_on_record_as_off(suspect.host, helpers_.table)) return;
+  cluster::PowerRecord record = helpers_.table.of(suspect.host).record;
+  record.set_read_off_in(suspect.host.record.reachability_changed_at());
+  write_row(suspect, record, "");
+}
+
+void Fencer::write_row(Suspect& suspect, const cluster::PowerRecord& record, const std::string& why) {
+  if (context_.now() < suspect.next_hold_write || hold_writes_ == kMostHoldWrites) return;
+  suspect.next_hold_write = context_.now() + kRestAfterHoldWrite;
+  const Host& host = suspect.host;
   store::Transaction transaction{.conditions = {helpers_.membership.term()}};
-  swap_in(transaction, keys::kPower + host.name, row.revision, record);
+  swap_in(transaction, keys::kPower + host.name, helpers_.table.of(host).revision, record);
   ++hold_writes_;
-  context_.commit(std::move(transaction), [this, &host, why = hold.why](const store::Outcome& outcome) {
+  context_.commit(std::move(transaction), [this, &host, why](const store::Outcome& outcome) {
     --hold_writes_;
     if (committed(outcome) && !why.empty()) context_.observer.on_note("fence_held", host.name, why);
   });

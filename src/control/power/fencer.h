@@ -49,7 +49,12 @@ class Fencer : private Fleet::Listener {
     // A reading, a cut or a fence is under way.
     bool busy = false;
     std::vector<MethodResult> reading;
+    // When the latest reading ended; and its method, if it was of one alone.
     Time read_at = Time::min();
+    std::string read_alone;
+    bool was_read_as_off = false;
+    // Since when nothing has stood in the way of its next cut but the age of readings.
+    std::optional<Time> ready_since;
     // An agent last asked for the host's name then.
     Time called_at = Time::min();
     bool was_in_partition = false;
@@ -63,7 +68,7 @@ class Fencer : private Fleet::Listener {
     std::optional<std::multiset<int32_t>::iterator> rank;
 
     // The method that shows the host to be off, unless another device says otherwise.
-    const v1::PowerMethod* off_by() const;
+    const MethodResult* off_by() const;
   };
   using Ref = std::weak_ptr<Suspect>;
 
@@ -74,13 +79,20 @@ class Fencer : private Fleet::Listener {
   std::optional<PowerHold> advance(Suspect& suspect);
   std::optional<PowerHold> cut_unless_braked(Suspect& suspect, const SecondOpinion::Opinion& opinion);
   std::optional<PowerHold> partition_around(Suspect& suspect) const;
+  bool may_be_booting(const Suspect& suspect, const SecondOpinion::Opinion& opinion) const;
   Duration wait_left(const Host& host) const;
-  void read(Suspect& suspect);
+  // Each returns whether the readings are fresh enough to act on, and has them renewed if not.
+  bool ensure_fresh(Suspect& suspect, const MethodResult& result);
+  bool ensure_others_are_still_off(Suspect& suspect);
+  // All its usable methods, unless one is described.
+  void read(Suspect& suspect, const std::string& alone = {});
   void record_intent(Suspect& suspect, const v1::PowerMethod& method);
   void cut(Suspect& suspect, const v1::PowerMethod& method, Time deadline, std::pair<uint64_t, uint64_t> pending);
   void set_about_to_be_fenced(Suspect& suspect, bool soon);
   void fence(Suspect& suspect);
   void record_hold(Suspect& suspect, const PowerHold& hold);
+  void record_read_as_off(Suspect& suspect);
+  void write_row(Suspect& suspect, const cluster::PowerRecord& record, const std::string& why);
   Ref ref(const Suspect& suspect) const { return suspects_.at(&suspect.host); }
 
   Context& context_;

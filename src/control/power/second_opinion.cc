@@ -1,6 +1,9 @@
 // Batches the questions, and follows each beat.
 #include "control/power/second_opinion.h"
 
+#include "control/power/table.h"
+#include "host/beat/beat_file.h"
+
 namespace baton::control {
 namespace {
 
@@ -8,6 +11,8 @@ constexpr Duration kAskEvery = 100ms;
 constexpr int kHostsInOneQuestion = 100;
 // After a longer break in the readings the storage may have been down, so that the host could not have written.
 constexpr Duration kLongestBreak = 3s;
+// After this long without a question, as at a controller that was not the planner, the watch begins again.
+constexpr Duration kLongestNeglect = 10s;
 
 }  // namespace
 
@@ -21,12 +26,18 @@ SecondOpinion::Opinion SecondOpinion::on(const Host& host) {
   Watch& watch = watches_[host.name];
   if (!std::exchange(watch.queued, true)) queue_.push_back(host.name);
   alarm_.ring_within(kAskEvery);
-  const bool is_read =
-      watch.beat && watch.beat->run() == host.record.run() && context_.now() - watch.same_until <= kLongestBreak;
-  return {
-      .alive_at = watch.alive_at,
-      .has_stopped = is_read && watch.same_until - watch.same_since >= time_to_tell(from_ms(watch.beat->interval_ms())),
-      .watched_for = watch.last_asked - watch.first_asked.value_or(watch.last_asked)};
+  const Time now = context_.now();
+  if (std::exchange(watch.wanted_at, now) < now - kLongestNeglect) watch.first_asked.reset();
+  Opinion opinion{.alive_at = watch.alive_at,
+                  .is_withdrawn = watch.beat && watch.beat->run() != host.record.run(),
+                  .watched_for = watch.last_asked - watch.first_asked.value_or(watch.last_asked)};
+  if (!watch.beat || opinion.is_withdrawn) return opinion;
+  opinion.gave_notice = watch.beat->interval_ms() == host::BeatFile::kNoticeMs;
+  if (!opinion.gave_notice) opinion.interval = from_ms(watch.beat->interval_ms());
+  opinion.has_stopped = now - watch.same_until <= kLongestBreak &&
+                        watch.same_until - watch.same_since >=
+                            time_to_tell(opinion.gave_notice ? kLongestBeatInterval : opinion.interval);
+  return opinion;
 }
 
 void SecondOpinion::send_questions() {
@@ -49,11 +60,16 @@ void SecondOpinion::send_questions() {
 void SecondOpinion::ask_a_host(const cluster::Beats& question) {
   cluster::ControllerMessage message;
   *message.mutable_read_beats() = question;
-  witnesses_.insert(last_witness_ = sessions_.send_to_next(last_witness_, std::move(message)));
+  if (before_able_witness_) witnesses_[sessions_.send_to_next(*before_able_witness_, message)] = *before_able_witness_;
+  const std::string before = last_witness_;
+  last_witness_ = sessions_.send_to_next(before, std::move(message));
+  witnesses_[last_witness_] = before;
 }
 
 void SecondOpinion::on_answer(const Host& witness, const cluster::Beats& answer) {
-  if (witnesses_.erase(witness.name) == 0 || answer.beats_size() > kHostsInOneQuestion) return;
+  const auto asked = witnesses_.extract(witness.name);
+  if (!asked || answer.beats().empty() || answer.beats_size() > kHostsInOneQuestion) return;
+  before_able_witness_ = asked.mapped();
   take(answer);
   cluster::Gossip gossip;
   *gossip.add_beats() = answer;

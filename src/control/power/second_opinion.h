@@ -1,7 +1,7 @@
-// Whether a silent host's guests still run, by its beat on the shared storage (host/beat/beat_file.h).
+// Whether a silent host still runs, by its beat on the shared storage (host/beat/beat_file.h).
 //
-// Controllers have no mount. So the planner asks every controller, and each asks one of its hosts, a different one each
-// time. Any change that any of those witnesses sees is a sign of life.
+// Controllers have no mount. So the planner asks every controller, and each asks two of its hosts: a different one each
+// time, and the last that could read a beat. Any change that any of those witnesses sees is a sign of life.
 #pragma once
 
 #include <deque>
@@ -17,6 +17,12 @@ class SecondOpinion {
     Time alive_at = Time::min();
     // Its present run has a beat, which has been read without a break until now, and has missed five turns.
     bool has_stopped = false;
+    // Its beat can be read, but has been withdrawn, or is of another run.
+    bool is_withdrawn = false;
+    // Its beat has given notice of a reboot.
+    bool gave_notice = false;
+    // As the host last heard it, which the policy may no longer say. 0 if that is not known.
+    Duration interval{};
     // From the first question to the latest, whether or not any was answered.
     Duration watched_for{};
   };
@@ -37,6 +43,7 @@ class SecondOpinion {
     bool queued = false;
     std::optional<Time> first_asked;
     Time last_asked;
+    Time wanted_at;
     std::optional<cluster::Beat> beat;
     // The beat was the same at some moment before the first of these, and at some moment after the second.
     Time same_since;
@@ -54,8 +61,9 @@ class SecondOpinion {
   std::map<std::string, Watch> watches_;
   std::deque<std::string> queue_;
   std::string last_witness_;
-  // Only these are listened to.
-  Names witnesses_;
+  // Only these are listened to. Each has the name after which it was next, by which it can be asked again.
+  std::map<std::string, std::string> witnesses_;
+  std::optional<std::string> before_able_witness_;
   Alarm alarm_;
 };
 

@@ -4,9 +4,12 @@
 #include <unordered_map>
 
 #include "baton/fencing.pb.h"
+#include "control/power/machines.h"
 #include "control/state/context.h"
 
 namespace baton::control {
+
+inline constexpr Duration kLongestBeatInterval = 10s;
 
 class PowerTable : private Fleet::Listener {
  public:
@@ -23,14 +26,23 @@ class PowerTable : private Fleet::Listener {
   bool has_devices(const Host& host) const { return !of(host).record.methods().empty(); }
   // Whether the machine that now has the host's name is the one to which its devices were given.
   bool is_same_machine(const Host& host) const;
+  // Its devices are from a backup, and may have been corrected since that was made.
+  bool predates_restore(const Host& host) const { return predates_restore(of(host)); }
+  // A trusted device's check holds for one run, since a machine may be cabled anew between two. Any other device
+  // names its machine at every call.
+  bool is_checked(const v1::PowerMethod& method, const Host& host) const;
   // Why the method cannot be shown to belong to the host, whatever its devices say. Usually empty.
   std::string doubt_about(const v1::PowerMethod& method, const Host& host) const;
   std::vector<v1::PowerMethod> usable_methods(const Host& host) const;
+  const Machines& machines() const { return machines_; }
 
-  const cluster::FencingRecord& fencing() const { return fencing_; }
+  // With its generation, even if the store has none.
+  cluster::FencingRecord fencing() const;
   Revision fencing_revision() const { return fencing_revision_; }
   // With every field set.
   const v1::FencingPolicy& policy() const { return policy_; }
+  // The limit on cuts may have been lowered since the backup, so none is allowed until it is set again.
+  bool cut_limit_predates_restore() const;
   Duration wait() const { return from_ms(policy_.wait_ms()); }
   Duration beat_interval() const;
   // The cluster times of those that count toward the limit now.
@@ -43,6 +55,9 @@ class PowerTable : private Fleet::Listener {
   void on_other_record(const std::string& key, const std::string* value, Revision revision) override;
   void on_host(const Host& host) override;
   void index(const std::string& name, const Row& row, bool present);
+  uint64_t generation_of(uint64_t stored, Revision revision) const;
+  bool predates_restore(const Row& row) const;
+  std::string first_problem(const Row& row) const;
 
   Context& context_;
   std::function<void(const Host&)> on_change_;
@@ -57,11 +72,13 @@ class PowerTable : private Fleet::Listener {
   Names failing_;
   Index held_by_reason_;
   Index hosts_by_address_;
-  // Hashes of the firmware UUIDs of all hosts, with or without devices. Some vendors give every board the same.
-  std::unordered_map<const Host*, size_t> uuid_of_;
-  std::unordered_map<size_t, uint32_t> hosts_with_uuid_;
+  Machines machines_;
 };
 
+// Any other device speaks for the machine itself.
+bool is_outlet(const v1::PowerDevice& device);
+// Only an operator's word says that some device of it is the host's.
+bool is_trusted(const v1::PowerMethod& method);
 // Such as "fence_ipmilan ip=192.0.2.7".
 std::string describe(const v1::PowerDevice& device);
 std::string describe(const v1::PowerMethod& method);

@@ -9,13 +9,6 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Mood = PowerGrid::Mood;
 
-void expect_held(Site& site, size_t host, v1::HostPower::Hold hold) {
-  site.world.run_for(4 * Site::kWait);
-  EXPECT_EQ(v1::HostPower::Hold_Name(site.hold_on(host)), v1::HostPower::Hold_Name(hold));
-  EXPECT_EQ(std::ranges::count(site.grid.cuts_sent, host_name(host)), 0);
-  EXPECT_FALSE(site.record(host).fenced());
-}
-
 TEST(Fencing, AFrozenHostIsCutOnlyAfterTheWait) {
   Site site(fleet_of(4));
   site.strike("pause");

@@ -30,6 +30,10 @@ void PowerGrid::install(const v1::FencingPolicy& policy) {
   v1::SetFencingRequest settings;
   *settings.mutable_policy() = policy;
   client_.change(&control::Api::set_fencing, settings);
+  give_devices();
+}
+
+void PowerGrid::give_devices() {
   v1::SetPowerDevicesRequest request;
   for (const Host& host : world_.hosts) {
     auto& given = *request.add_hosts();
@@ -72,7 +76,7 @@ void PowerGrid::on_call(const Devices::Call& call, const std::function<void(Devi
   if (world_.now() > call.deadline) return answer(0s, Devices::State::kUnknown);
   if (mood == Mood::kSilent) {
     world_.log.reach("power", "silent device");
-    return answer(3s, Devices::State::kUnknown);
+    return answer(machine.time_out, Devices::State::kUnknown);
   }
   if (is_outlet && machine.miswired) return answer(50ms, Devices::State::kOff);
   if (call.action == Devices::Action::kRead)
@@ -112,9 +116,11 @@ void PowerGrid::beat(Host& host) {
   std::string& text = world_.files[host::BeatFile::path_of(host.name().value)];
   const host::BeatFile last = host::BeatFile::parse(text).value_or(host::BeatFile{});
   const uint64_t now_ms = to_ms(now.time_since_epoch());
-  const bool is_due = now >= orders.beat_from && now_ms >= last.stamp + orders.interval_ms && !host.holds_no_vm();
-  if (is_due || last.run != orders.run.value || last.interval_ms != orders.interval_ms)
-    text = host::BeatFile{orders.run.value, orders.interval_ms, now_ms}.text();
+  const bool runs = host.has_agent() || !host.holds_no_vm();
+  const bool is_due = now >= orders.beat_from && now_ms >= last.stamp + orders.interval_ms && runs;
+  const uint32_t interval_ms = machine.gives_notice ? host::BeatFile::kNoticeMs : orders.interval_ms;
+  if (is_due || last.run != orders.run.value || last.interval_ms != interval_ms)
+    text = host::BeatFile{orders.run.value, interval_ms, now_ms}.text();
 }
 
 void PowerGrid::check_fences() {

@@ -21,6 +21,10 @@ class PowerGrid {
     Mood outlet = Mood::kSound;
     // Its outlet is in fact that of some machine which is off.
     bool miswired = false;
+    // How long a call of a silent device takes.
+    Duration time_out = 3s;
+    // Its agent was told to stop.
+    bool gives_notice = false;
     // Since when its guests have run without a break, if they did at the last look.
     Time guests_run_since = kNever;
     Time looked_at;
@@ -30,8 +34,11 @@ class PowerGrid {
 
   // Gives each host a BMC and then an outlet, and runs the world until they have been checked.
   void install(const v1::FencingPolicy& policy);
+  void give_devices();
   void turn_off(Host& host);
   void turn_on(Host& host);
+  // Its devices read on, but nothing runs until the test starts its agent.
+  void begin_to_boot(Host& host) { (*this)[host].off = false; }
   Machine& operator[](const Host& host) { return machines_[host.name().value]; }
 
   // The hosts to which cuts were sent, in order.

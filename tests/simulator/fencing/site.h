@@ -82,4 +82,11 @@ struct Site : Stage {
   Client client{world, "site"};
 };
 
+inline void expect_held(Site& site, size_t host, v1::HostPower::Hold hold) {
+  site.world.run_for(4 * Site::kWait);
+  EXPECT_EQ(v1::HostPower::Hold_Name(site.hold_on(host)), v1::HostPower::Hold_Name(hold));
+  EXPECT_EQ(std::ranges::count(site.grid.cuts_sent, host_name(host)), 0);
+  EXPECT_FALSE(site.record(host).fenced());
+}
+
 }  // namespace baton::simulator
