@@ -4,12 +4,13 @@ import contextlib
 import os
 import shutil
 import signal
-import time
 from pathlib import Path
 
 import pytest
 from support.cluster import SMALL, baton, eventually
 from support.releases import needs_release, programs_of
+
+NOTICE_MS = 240_000
 
 
 def beat_processes(cluster):
@@ -26,9 +27,9 @@ def await_beat_of_present_run(cluster):
 
 
 def await_beats(cluster, count=3):
-    for _ in range(count):
-        last = beat(cluster)
-        eventually(lambda last=last: beat(cluster) != last, "the next beat")
+    seen = set()
+    eventually(lambda: seen.add(tuple(beat(cluster))) or len(seen) > count, f"{count} more beats")
+    return seen
 
 
 def kill_beat(cluster):
@@ -160,9 +161,9 @@ def test_a_baton_beat_that_has_outlived_an_upgrade_keeps_the_notice_of_a_reboot(
     site.await_check("host-0")
 
     cluster.kill("host-0", signal.SIGTERM)
-    for pid in beat_processes(cluster) - {old_beat}:
-        os.kill(pid, signal.SIGSTOP)
-    await_beats(cluster)
+    site.await_hold("host-0", "SEEN_ALIVE")
+    assert old_beat in beat_processes(cluster)
+    assert {int(interval) for _, interval, _ in await_beats(cluster, count=10)} == {NOTICE_MS}
     cluster.crash("host-0")
     site.await_hold("host-0", "MAINTENANCE")
     assert not site.cuts

@@ -132,7 +132,9 @@ TEST(Evidence, NoHostIsCutBesideAControllerThatWouldLetItInMeanwhile) {
   site.strike("pause");
   await_absence(site, 0);
   const auto old_controller = site.world.store.connect(site.world.controllers[0].executor());
-  const std::string record = parse<cluster::MemberRecord>("address: 'old' started: 1 instance: 1").SerializeAsString();
+  auto member = parse<cluster::MemberRecord>("started: 1 instance: 1");
+  member.set_address(site.world.controllers[0].node().name);
+  const std::string record = member.SerializeAsString();
   for (const Time end = site.world.now() + 3 * Site::kWait; site.world.now() < end; site.world.run_for(300ms))
     old_controller->commit({.puts = {{control::keys::kMember + "old", record}}}, [](const auto&) {});
   EXPECT_EQ(site.hold_on(0), v1::HostPower::CONTROL_PLANE_OUTAGE);
