@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "migration/ending.h"
+#include "migration/ownership/record.h"
 
 namespace baton::migration {
 namespace {
@@ -35,9 +36,12 @@ void discard_attempts(cluster::VmRecord& record) {
   if (record.has_attempt()) {
     *record.mutable_ending() = failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the store was restored");
   }
+  // It would be taken for the ending of whichever attempt turns out to be the last.
+  if (record.has_ending()) record.mutable_ending()->clear_never_granted();
   record.clear_attempt();
   record.clear_leftovers();
   record.clear_fallback();
+  withdraw_restart(record);
 }
 
 bool describes(const cluster::VmRecord& record, const std::string& host, const cluster::Copy& copy) {
@@ -88,6 +92,8 @@ void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, con
   record.set_first_epoch(std::min(record.first_epoch(), copy.epoch() - 1));
   record.set_last_attempt(std::max(record.last_attempt(), copy.newest_attempt()));
   record.clear_start_failures();
+  // Any order to stop may have been for an earlier process.
+  record.set_power(cluster::VmRecord::ON);
   record.add_earlier_journals(record.journal());
   record.set_journal(std::ranges::max(record.earlier_journals()) + 1);
 }

@@ -14,6 +14,7 @@ bool is_current(const cluster::VmRecord& record, const cluster::StorePosition& p
 // For a new VM, or one that an operator says runs nowhere. Its owner then starts it from its journal.
 void make_current(cluster::VmRecord& record, const cluster::StorePosition& present, uint64_t lineage);
 // The record's attempt and leftovers mean nothing in a later generation, in which every host has ended its attempts.
+// Nor does an order to restart, since its epoch may be that of another process.
 void discard_attempts(cluster::VmRecord& record);
 
 // Whether the record descends from the one under which that host's copy began. Only then can their epochs be compared,
@@ -26,8 +27,8 @@ bool descends_from(const cluster::Copy& copy, const cluster::Copy& other);
 // This is the only case in which a host is believed about a VM whose record does not name it.
 bool may_adopt(const cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host,
                const cluster::Copy& copy);
-// Makes a record that has just become current follow that copy. Its journal is set aside, and the caller begins the new
-// one in the same write.
+// Makes a record that has just become current follow that copy, whatever it said of the power. Its journal is set
+// aside, and the caller begins the new one in the same write.
 void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, const cluster::Copy& copy);
 // An operator's word that this host's copy is the VM, even if it was given up. Until that copy is adopted, the record
 // counts as one of an earlier generation.

@@ -67,6 +67,7 @@ void raise_epoch(VmRecord& record, const HostName& owner, RunNumber run) {
   record.set_epoch(record.epoch() + 1);
   record.set_epoch_run(run.value);
   record.clear_running_run();
+  withdraw_restart(record);
 }
 
 void note_running(VmRecord& record, RunNumber run) {
@@ -238,6 +239,15 @@ bool is_powered_off(const VmRecord& record) {
   return record.power() != VmRecord::ON && record.epoch_run() == 0;
 }
 
+bool is_to_restart(const VmRecord& record) {
+  return record.restart_epoch() != 0 && record.restart_epoch() == record.epoch();
+}
+
+// A controller of an earlier version leaves the field as it is when the epoch rises.
+const std::string& restart_destination(const VmRecord& record) {
+  return (is_to_restart(record) ? record : VmRecord::default_instance()).restart_host();
+}
+
 bool may_have_run_elsewhere(const VmRecord& record, uint64_t attempt) {
   return record.last_attempt() != attempt || !record.ending().never_granted();
 }
@@ -273,6 +283,10 @@ bool apply_fence(VmRecord& record, const HostName& host) {
     record.clear_fallback();
     changed = true;
   }
+  if (!restart_destination(record).empty() && (host.is(record.restart_host()) || host.is(record.owner()))) {
+    record.clear_restart_host();
+    changed = true;
+  }
   if (!drop_leftover(record, host, record.last_attempt())) return changed;
   fall_back_on_destinations_pause(record);
   return true;
@@ -285,6 +299,20 @@ bool decline_restart(VmRecord& record, const HostName& host, RunNumber run, cons
   if (!recover(record, host, RunNumber{}, change)) return false;
   note_start_failure(record, reason);
   return true;
+}
+
+bool restart_elsewhere(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  const HostName destination{restart_destination(record)};
+  if (destination.value.empty() || !decline_restart(record, host, run, change, "")) return false;
+  record.clear_start_failures();
+  record.set_newly_placed(true);
+  return reassign(record, destination);
+}
+
+void withdraw_restart(VmRecord& record) {
+  record.clear_restart_epoch();
+  record.clear_restart_elsewhere();
+  record.clear_restart_host();
 }
 
 bool reassign(VmRecord& record, const HostName& host) {

@@ -39,6 +39,10 @@ const cluster::StartFailure* owners_start_failure(const cluster::VmRecord& recor
 bool is_down_after_failed_start(const cluster::VmRecord& record);
 // It has no process, and no host will start one.
 bool is_powered_off(const cluster::VmRecord& record);
+// An operator wants its present process ended, and another started.
+bool is_to_restart(const cluster::VmRecord& record);
+// The other host that keeps room for that; empty if none does.
+const std::string& restart_destination(const cluster::VmRecord& record);
 // Of an attempt that was refused: whether its destination may have run the VM before that.
 bool may_have_run_elsewhere(const cluster::VmRecord& record, uint64_t attempt);
 std::string describe(const cluster::StartFailure& failure);
@@ -55,6 +59,9 @@ bool apply_fence(cluster::VmRecord& record, const HostName& host);
 // that was running under this very run. If no other host gets it, the owner asks again, and is not declined twice.
 bool decline_restart(cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change,
                      const std::string& reason);
+// Answers such a RECOVER by handing the VM to its restart_destination(), if it has one.
+bool restart_elsewhere(cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change);
+void withdraw_restart(cluster::VmRecord& record);
 // Hands a VM with no open attempt to another host, which recovers it from the journal. The same transaction
 // must check that its owner is still fenced, unless is_down_after_failed_start().
 bool reassign(cluster::VmRecord& record, const HostName& host);
