@@ -5,5 +5,5 @@ add_subdirectory(kernel)
 baton_library(baton_agent
   SOURCES ack_provoker.cc beat/witness.cc
           agent.cc agent_actions.cc agent_chores.cc agent_identity.cc links.cc restart_check.cc session.cc
-          streams.cc switchovers.cc vm_health.cc
+          storage_prober.cc streams.cc switchovers.cc vm_health.cc
   USES baton_migration baton_scheduler)

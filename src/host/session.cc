@@ -136,6 +136,7 @@ void Session::send_hello(Time now) {
   *hello.mutable_spec() = options_.spec;
   hello.set_run(run_.value);
   hello.set_instance(options_.instance);
+  hello.set_probes_storage(true);
   if (run_.value == 0) restart_check_.add_evidence(hello);
   if (complete_hello_) complete_hello_(hello);
 

@@ -15,6 +15,11 @@ void wait_until(const std::string& what, const std::function<bool()>& settled);
 // The same as wait_until, after a change. A store that has lost the change can look as if it had taken effect, so
 // `repeat` then makes the call again, with its key.
 void await_effect(const std::string& what, const std::function<bool()>& settled, const std::function<void()>& repeat);
+bool is_running(const v1::Vm& vm);
+// It should run, and is not known to.
+bool is_down(const v1::Vm& vm);
+// `done` is what the command has done to it, such as "created".
+void require_running(const v1::Vm& vm, std::string_view done);
 
 // up, down, certs, web and audit.
 void add_cluster_commands(CLI::App& app, Context& context);

@@ -72,8 +72,7 @@ std::vector<v1::Vm> await_recovery(Client& client, std::set<std::string> names, 
     for (const std::string& name : std::exchange(names, {})) {
       try {
         v1::Vm vm = client.get(&Stub::GetVm, name);
-        if (vm.state() == v1::Vm::RUNNING || vm.state() == v1::Vm::MIGRATING || vm.state() == v1::Vm::DELETING)
-          continue;
+        if (!is_down(vm)) continue;
         names.insert(name);
         down.push_back(std::move(vm));
       } catch (const Error& error) {

@@ -66,15 +66,6 @@ std::vector<v1::CreateVmRequest> requests_of(Context& context, const std::vector
   return requests;
 }
 
-// A VM also stops starting when its host becomes unreachable, or when somebody deletes it.
-void require_running(const std::vector<v1::Vm>& vms) {
-  for (const v1::Vm& vm : vms) {
-    if (vm.state() == v1::Vm::RUNNING || vm.state() == v1::Vm::MIGRATING) continue;
-    throw Error(Exit::kFailed, fmt::format("{0} was created, but its state is {1}; 'baton vm show {0}' says why",
-                                           vm.name(), word(vm.state())));
-  }
-}
-
 // The name may be another VM's by now. A repeat of the call shows the one that it made.
 v1::Vm look_at_created(Client& client, v1::CreateVmRequest request) {
   // So that it makes nothing, should the store have lost the first.
@@ -148,7 +139,8 @@ void create(Context& context, const CreateArguments& arguments, const BackendFla
     vms.push_back(arguments.no_wait ? look_at_created(context.client(), request) : await_start(context, request));
   }
   context.print(list_view(vms));
-  if (!arguments.no_wait) require_running(vms);
+  if (arguments.no_wait) return;
+  for (const v1::Vm& vm : vms) require_running(vm, "created");
 }
 
 double to_fractional_ms(Duration duration) {
@@ -316,6 +308,21 @@ void await_effect(const std::string& what, const std::function<bool()>& settled,
                 "see 'baton cluster show' and 'baton vm list'");
   }
   wait_until(what, settled);
+}
+
+bool is_running(const v1::Vm& vm) {
+  return vm.state() == v1::Vm::RUNNING || vm.state() == v1::Vm::MIGRATING;
+}
+
+bool is_down(const v1::Vm& vm) {
+  return !is_running(vm) && vm.state() != v1::Vm::STOPPED && vm.state() != v1::Vm::DELETING;
+}
+
+// A VM also stops starting when its host becomes unreachable, or when somebody stops or deletes it.
+void require_running(const v1::Vm& vm, std::string_view done) {
+  if (is_running(vm)) return;
+  throw Error(Exit::kFailed, fmt::format("{0} was {1}, but its state is {2}; 'baton vm show {0}' says why", vm.name(),
+                                         done, word(vm.state())));
 }
 
 void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend) {

@@ -11,23 +11,38 @@ struct RestartArguments {
   bool no_wait = false;
 };
 
+// For a controller that has yet to be upgraded, and does not say which process it ends. A repeat finds none.
+v1::EndedProcess process_with_etag(Client& client, const v1::RestartVmRequest& request) {
+  v1::EndedProcess process;
+  try {
+    const v1::Vm vm = client.get(&Stub::GetVm, request.name());
+    if (vm.etag() != request.etag()) return process;
+    process.set_host(vm.host());
+    process.set_epoch(vm.epoch());
+  } catch (const Error& error) {
+    if (error.exit() != Exit::kNotFound) throw;
+  }
+  return process;
+}
+
 void restart(Context& context, RestartArguments given) {
   v1::RestartVmRequest& request = given.request;
   request.set_etag(context.etag(request.name()));
   request.set_idempotency_key(context.idempotency_key());
-  const v1::Vm before = context.client().get(&Stub::GetVm, request.name());
+  const v1::EndedProcess seen = process_with_etag(context.client(), request);
   v1::Vm vm = context.client().call(&Stub::RestartVm, request);
-  // A repeat of a command that has had its effect finds the VM changed.
-  const bool is_repeat = before.etag() != request.etag();
-  const auto runs_again = [&] {
-    vm = context.client().get(&Stub::GetVm, request.name());
-    return (is_repeat || vm.epoch() > before.epoch()) &&
-           (vm.state() == v1::Vm::RUNNING || vm.state() == v1::Vm::MIGRATING);
+  const v1::EndedProcess ended = vm.has_ended() ? vm.ended() : seen;
+  // A repeat may find that the VM has been elsewhere, and has come back.
+  const bool was_over = is_running(vm) && vm.epoch() > ended.epoch() + 1;
+  const auto is_settled = [&] {
+    if (vm.state() != v1::Vm::DELETING) vm = context.client().get(&Stub::GetVm, request.name());
+    return is_running(vm) ? vm.epoch() > ended.epoch() : !is_down(vm);
   };
   if (!given.no_wait) {
-    await_effect(request.name() + " has not started again", runs_again,
-                 [&] { context.client().call(&Stub::RestartVm, request); });
-    if (request.elsewhere() && !is_repeat && vm.host() == before.host())
+    await_effect(request.name() + " has not started again", is_settled,
+                 [&] { vm = context.client().call(&Stub::RestartVm, request); });
+    require_running(vm, "restarted");
+    if (request.elsewhere() && vm.host() == ended.host() && !was_over)
       throw Error(Exit::kFailed,
                   fmt::format("{} has restarted on {}, since no other host took it", vm.name(), vm.host()));
   }

@@ -5,6 +5,7 @@
 #include "control/requests/etags.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
+#include "hypervisor/backends.h"
 #include "migration/ownership/generations.h"
 
 namespace baton::control {
@@ -150,6 +151,8 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
     return current && !parts.context.holds_start(vm) ? refused("{} is not waiting to be recovered", vm.name)
                                                      : absl::OkStatus();
   }
+  if (hypervisor::is_real_guest(record.spec()))
+    return refused("{} is a real guest, which has no journal to go back to; its data is on its disks", vm.name);
   if (record.earlier_journals().empty()) return refused("no journal of {} has been set aside", vm.name);
   // One that is queued has done nothing yet, and may be waiting for this very recovery.
   const Migration* migration = parts.context.fleet.migration(record.migration());
@@ -255,10 +258,7 @@ void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<
   parts_.calls.change(
       {caller, "AdoptVm", request}, std::move(reply),
       [this, request] { return plan_adopt(parts_.context, parts_.reports, request); },
-      [this, request](const auto&, const cluster::Receipt& receipt) {
-        const Vm* vm = vm_of(receipt, 0, parts_.context.fleet);
-        return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);
-      });
+      [this](const auto&, const cluster::Receipt& receipt) { return parts_.views.of_vm_in(receipt); });
 }
 
 void Api::end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {

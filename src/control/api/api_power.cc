@@ -25,8 +25,11 @@ absl::StatusOr<Calls::Write> plan_power(const Context& context, const v1::PowerR
   // A request to shut down does not take back a cut of the power.
   record.set_power(power == cluster::VmRecord::ON ? power : std::max(power, record.power()));
   record.clear_start_failures();
+  // Its host does this as it reports the stop, but a fence or a restore may have come first.
+  if (power == cluster::VmRecord::ON) record.set_first_epoch(record.epoch());
   const Calls::Subjects subject{"power of VM " + name};
   Calls::Write write{.names = {name}, .vm_ids = {record.id()}, .decides = {subject}};
+  if (power != cluster::VmRecord::ON) write.ended = present_process_of(record);
   swap_in(write.transaction, vm->record, vm->revision, record);
   return unless_overtaken(std::move(write), subject, revision_seen(request.etag(), *vm, context), context.fleet);
 }
@@ -36,10 +39,14 @@ void change_power(Parts& parts, const Caller& caller, const char* call, const v1
   parts.calls.change(
       {caller, call, request}, std::move(reply),
       [&parts, request, power] { return plan_power(parts.context, request, power); },
-      [&parts](const auto& names, const cluster::Receipt& receipt) -> absl::StatusOr<v1::Vm> {
+      [&parts](const auto&, const cluster::Receipt& receipt) {
+        v1::Vm view = parts.views.of_vm_in(receipt);
+        // Only a guest that has stopped can be switched on again.
         const Vm* vm = vm_of(receipt, 0, parts.context.fleet);
-        if (!vm) return no_such_vm(names[0], parts.context);
-        return parts.views.of(*vm);
+        const bool has_stopped =
+            vm && (migration::is_powered_off(vm->record) || vm->record.power() == cluster::VmRecord::ON);
+        if (receipt.has_ended() && has_stopped) *view.mutable_ended() = receipt.ended();
+        return view;
       });
 }
 

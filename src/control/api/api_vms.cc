@@ -37,13 +37,6 @@ absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name, con
   return view;
 }
 
-v1::Vm deleted_vm(const std::string& name) {
-  v1::Vm view;
-  view.set_name(name);
-  view.set_state(v1::Vm::DELETING);
-  return view;
-}
-
 absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmRequest& request) {
   const Fleet& fleet = parts.context.fleet;
   const Wish wish{.need = Need::to_boot(request.spec()), .rivals = {request.name(), request.policy(), fleet}};
@@ -238,7 +231,7 @@ void Api::create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1:
       [this, request, arrived = parts_.context.now()] { return plan_create(parts_, request, arrived); },
       // It was created, even if it has been deleted since.
       [this](const auto& names, const cluster::Receipt& receipt) {
-        return vm_of(receipt, 0, parts_.context.fleet) ? *vm_named(parts_, names[0]) : deleted_vm(names[0]);
+        return vm_of(receipt, 0, parts_.context.fleet) ? *vm_named(parts_, names[0]) : Views::of_deleted_vm(names[0]);
       });
 }
 
@@ -308,7 +301,8 @@ void Api::delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::V
       [this](const auto& names, const cluster::Receipt& receipt) {
         const Vm* vm = vm_of(receipt, 0, parts_.context.fleet);
         // One that is not being deleted has had a copy adopted since.
-        return vm && (vm->record.deleting() || !receipt.vm_ids().empty()) ? parts_.views.of(*vm) : deleted_vm(names[0]);
+        return vm && (vm->record.deleting() || !receipt.vm_ids().empty()) ? parts_.views.of(*vm)
+                                                                          : Views::of_deleted_vm(names[0]);
       });
 }
 

@@ -106,13 +106,7 @@ void Api::set_vm_policy(const Caller& caller, v1::SetVmPolicyRequest request, Re
   if (!checks.status().ok()) return reply(checks.status());
   parts_.calls.change(
       {caller, "SetVmPolicy", request}, std::move(reply), [this, request] { return plan_policy(parts_, request); },
-      [this](const auto& names, const cluster::Receipt& receipt) {
-        if (const Vm* vm = vm_of(receipt, 0, parts_.context.fleet)) return parts_.views.of(*vm);
-        v1::Vm deleted;
-        deleted.set_name(names[0]);
-        deleted.set_state(v1::Vm::DELETING);
-        return deleted;
-      });
+      [this](const auto&, const cluster::Receipt& receipt) { return parts_.views.of_vm_in(receipt); });
 }
 
 }  // namespace baton::control

@@ -15,6 +15,7 @@
 #include "control/migrations/schedule.h"
 #include "control/state/keys.h"
 #include "control/status/drain_rules.h"
+#include "migration/ownership/record.h"
 
 namespace baton::control {
 namespace {
@@ -228,7 +229,9 @@ void Drainer::survey(Source& source, const Drain& drain) {
   for (const Vm* vm : host.vms) {
     const cluster::VmRecord& record = vm->record;
     // One that is on its way here will have to leave again. So will one that comes back.
-    if (record.attempt().destination() == host.name || record.fallback() == host.name) ++source.remaining;
+    if (record.attempt().destination() == host.name || record.fallback() == host.name ||
+        migration::restart_destination(record) == host.name)
+      ++source.remaining;
     // A deleted one runs on until its host has ended it, and then has no owner.
     if (vm->owner == &host && record.deleting()) ++source.remaining;
     if (vm->owner != &host || record.deleting()) continue;

@@ -3,6 +3,7 @@
 
 #include "control/hosts/labels.h"
 #include "control/hosts/unrecorded.h"
+#include "control/requests/agent_version.h"
 #include "control/state/keys.h"
 #include "migration/ownership/record.h"
 
@@ -10,6 +11,8 @@ namespace baton::control {
 namespace {
 
 constexpr int kMostTries = 8;
+// Well within a stock etcd's limits on one transaction.
+constexpr size_t kMostWithdrawals = 16;
 constexpr int kInstancesKept = 8;
 // A run takes its forerunner off the shared storage's list within moments, unless that storage is down.
 constexpr int kEarlierRunsKept = 16;
@@ -33,8 +36,18 @@ uint64_t next_run(const cluster::HostRecord& record, Context& context) {
          context.new_id() % kLargestStepBetweenRuns;
 }
 
-bool may_not_start(const cluster::VmRecord& record, Revision revision, const Context& context) {
-  return context.holds_start(record, revision) || !wait_to_start_adopted(record, context).empty();
+// A controller of version 0.2.0 may have stored an order that the host's agent ignores. The next agent would obey it.
+store::Transaction withdrawal_of_ignored_restarts(const Host& host) {
+  store::Transaction transaction;
+  if (restarts_vms(host.spec())) return transaction;
+  for (const Vm* vm : host.vms) {
+    if (vm->owner != &host || !migration::is_to_restart(vm->record)) continue;
+    cluster::VmRecord record = vm->record;
+    migration::withdraw_restart(record);
+    swap_in(transaction, vm->record, vm->revision, record);
+    if (transaction.conditions.size() == kMostWithdrawals) break;
+  }
+  return transaction;
 }
 
 bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, Revision revision,
@@ -63,6 +76,10 @@ cluster::ControllerMessage append_reply(const std::string& vm, uint64_t epoch, b
 }
 
 }  // namespace
+
+bool may_not_start(const cluster::VmRecord& record, Revision revision, const Context& context) {
+  return context.holds_start(record, revision) || !wait_to_start_adopted(record, context).empty();
+}
 
 cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
                                 const Context& context) {
@@ -96,6 +113,10 @@ cluster::ControllerMessage superseded(bool fenced) {
 void HostWrites::register_run(const cluster::Hello& hello, std::function<void()> done) {
   const std::string& name = hello.spec().name();
   const Host* host = context_.fleet.host(name);
+  if (auto withdrawal = host ? withdrawal_of_ignored_restarts(*host) : store::Transaction{}; !withdrawal.puts.empty()) {
+    // The agent calls again.
+    return context_.commit(std::move(withdrawal), [done = std::move(done)](const store::Outcome&) { done(); });
+  }
   cluster::HostRecord record = host ? host->record : cluster::HostRecord{};
   *record.mutable_spec() = hello.spec();
   apply_label_changes(record);
@@ -179,13 +200,17 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
 // has a migration, which would then be reported completed though the VM had only been recovered.
 bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const {
   const Vm* vm = change.kind() == cluster::Change::RECOVER ? context_.fleet.vm(record.name()) : nullptr;
-  const bool is_sent_away = record.restart_elsewhere() && record.restart_epoch() == record.epoch();
-  const bool should_leave =
-      vm && (is_sent_away || vm->owner->cordoned()) && record.migration().empty() && can_start_elsewhere_(*vm);
-  const char* why =
-      is_sent_away ? "an operator had it restarted elsewhere" : "its process ended while the host was cordoned";
-  return (should_leave && migration::decline_restart(record, author.host, author.run, change, why)) ||
-         migration::apply_change(record, author.host, author.run, change);
+  const bool is_sent_away = record.restart_elsewhere() && migration::is_to_restart(record);
+  const bool should_leave = vm && (is_sent_away || vm->owner->cordoned()) && record.migration().empty();
+  if (const Host* next = should_leave ? next_owner_(record) : nullptr) {
+    const char* why =
+        is_sent_away ? "an operator had it restarted elsewhere" : "its process ended while the host was cordoned";
+    const bool leaves = next->name == migration::restart_destination(record)
+                            ? migration::restart_elsewhere(record, author.host, author.run, change)
+                            : migration::decline_restart(record, author.host, author.run, change, why);
+    if (leaves) return true;
+  }
+  return migration::apply_change(record, author.host, author.run, change);
 }
 
 void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome) {

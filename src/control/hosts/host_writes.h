@@ -18,8 +18,10 @@ class HostWrites {
   // Gets the reply or a Superseded; or nothing if the outcome is unknown.
   using Done = std::function<void(std::optional<cluster::ControllerMessage>)>;
 
-  HostWrites(Context& context, std::function<bool(const Vm&)> can_start_elsewhere)
-      : context_(context), can_start_elsewhere_(std::move(can_start_elsewhere)) {}
+  // Gives the other host that could start the VM now, or null.
+  using NextOwner = std::function<const Host*(const cluster::VmRecord&)>;
+
+  HostWrites(Context& context, NextOwner next_owner) : context_(context), next_owner_(std::move(next_owner)) {}
 
   // Registers the run after the one in the mirror. `done` learns the result from the mirror too.
   void register_run(const cluster::Hello& hello, std::function<void()> done);
@@ -50,10 +52,12 @@ class HostWrites {
   bool may_journal(const Author& author, const std::string& vm, const journal::Entry& entry);
 
   Context& context_;
-  std::function<bool(const Vm&)> can_start_elsewhere_;
+  NextOwner next_owner_;
   Time next_refusal_note_ = Time::min();
 };
 
+// Its owner is told to start no process of it for now.
+bool may_not_start(const cluster::VmRecord& record, Revision revision, const Context& context);
 // A null `record` means that there was no such VM.
 cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
                                 const Context& context);

@@ -88,12 +88,12 @@ size_t Quorum::awaited() const {
   return overdue && revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
 }
 
-bool Quorum::is_lost() const {
+bool Quorum::is_lost(const Names& without) const {
   const Record& record = context_.fleet.quorum();
   List able;
   for (const std::string& name : record.voters()) {
     const Host* host = context_.fleet.host(name);
-    if (host && host->up() && !has(record.failing(), name)) *able.Add() = name;
+    if (host && host->up() && !has(record.failing(), name) && !without.contains(name)) *able.Add() = name;
   }
   return record.voters_size() == 2 ? able.empty() : !have_witnessed(record.voters(), able);
 }

@@ -25,8 +25,8 @@ class Quorum : private Fleet::Listener {
   void review_soon() { alarm_.ring_soon(); }
   // How many more voters must be heard before the VMs that wait for them may start, or move.
   size_t awaited() const;
-  // Too few voters are up for any VM to move.
-  bool is_lost() const;
+  // Too few voters are up for any VM to move, or would be `without` those.
+  bool is_lost(const Names& without = {}) const;
   // Whether the voters that are left could not replace that one.
   bool needs_fence_to_remove(const std::string& voter) const;
   // Names the voters, and those of them that have not answered.

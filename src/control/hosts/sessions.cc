@@ -66,7 +66,7 @@ Sessions::Sessions(Context& context, const Membership& membership, Barrier& barr
       membership_(membership),
       barrier_(barrier),
       listener_(listener),
-      writes_(context, [&listener](const Vm& vm) { return listener.can_start_elsewhere(vm); }),
+      writes_(context, [&listener](const cluster::VmRecord& record) { return listener.next_owner(record); }),
       unrecorded_(context),
       flush_(context.timers, [this] { send_records(); }),
       rebalance_(context.timers, [this] { send_guests_home(); }) {
@@ -101,6 +101,7 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   if (message.has_synced_revision()) return on_synced(*from, message.synced_revision());
   if (message.has_fence_question()) return answer_fence_question(*from, message.fence_question());
   if (message.has_beats()) return listener_.on_beats(*from->host, message.beats());
+  if (message.has_storage_probed()) return listener_.on_storage_probed(*from->host, message.storage_probed());
   relay_write(*from, message);
 }
 
@@ -550,6 +551,14 @@ std::string Sessions::send_to_next(const std::string& last, cluster::ControllerM
   const auto& [name, session] = later == by_host_.end() ? *by_host_.begin() : *later;
   send(*session, std::move(message));
   return name;
+}
+
+void Sessions::probe_storage(const cluster::StorageProbe& probe) {
+  Session& session = *by_host_.at(probe.host());
+  if (!session.hello.probes_storage()) return listener_.on_storage_probed(*session.host, probe);
+  cluster::ControllerMessage message;
+  *message.mutable_probe_storage() = probe;
+  send(session, std::move(message));
 }
 
 void Sessions::on_pulse(Session& session) {

@@ -41,7 +41,9 @@ class Sessions : public Fleet::Listener {
     virtual void on_synced() = 0;
     virtual void on_agent_refused(const cluster::RefusedAgent& agent) = 0;
     virtual void on_beats(const Host& witness, const cluster::Beats& beats) = 0;
-    virtual bool can_start_elsewhere(const Vm& vm) const = 0;
+    virtual void on_storage_probed(const Host& host, const cluster::StorageProbe& answer) = 0;
+    // As HostWrites::NextOwner.
+    virtual const Host* next_owner(const cluster::VmRecord& record) const = 0;
     // Adds what the host should know about sharing the network.
     virtual void add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) = 0;
   };
@@ -57,6 +59,8 @@ class Sessions : public Fleet::Listener {
   void send_heartbeat(const std::string& host);
   // To the attached host whose name follows `last`, going round. Returns its name, or nothing if none is attached.
   std::string send_to_next(const std::string& last, cluster::ControllerMessage message);
+  // For a host that is attached here. If its agent is too old to say, the answer is that nothing is wrong.
+  void probe_storage(const cluster::StorageProbe& probe);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
   // It is attached, and would have shown any rollback of what it had synced.

@@ -152,6 +152,10 @@ std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context
   return wait_for_rivals(record, is_down, context);
 }
 
+std::string wait_to_start_elsewhere(const cluster::VmRecord& record, const Context& context) {
+  return rests_on_owners_word(record) ? wait_for_rivals(record, /*needs_every_report=*/true, context) : "";
+}
+
 std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context& context) {
   const Host* owner = rests_on_owners_word(record) ? context.fleet.host(record.owner()) : nullptr;
   const uint64_t last_held_by = std::max({record.adopted().run(), record.epoch_run(), record.running_run()});

@@ -28,6 +28,8 @@ bool may_have_rival_copy(const std::string& vm, const Context& context);
 // while another lists the VM; nor may it be started elsewhere while a host has yet to report. Says what that waits for;
 // empty if nothing.
 std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context& context);
+// What that would say if the VM were down.
+std::string wait_to_start_elsewhere(const cluster::VmRecord& record, const Context& context);
 // Nor may a later run of that host start it, which could be an honest one. It waits for hosts that have yet to report
 // only if the machine may have been installed afresh, so that a plain reboot needs no operator.
 std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context& context);

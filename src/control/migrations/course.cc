@@ -7,6 +7,7 @@
 
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/default_deadline.h"
+#include "control/migrations/recovery.h"
 #include "control/migrations/schedule.h"
 #include "control/migrations/vm_policy.h"
 #include "control/placement/reasons.h"
@@ -145,7 +146,7 @@ class Steering {
       return;
     }
     if (!wait_for_rival_copies(vm_, context_).empty()) return revisit_in(kLookForHostsEvery);
-    Wish wish = wish_to_recover();
+    Wish wish = wish_to_recover(vm_, context_);
     if (course_.migration && record().pinned()) wish.last_resort = migration().destination();
     const Host* host = placement_.choose(wish).host;
     if (host) return reassign_to(*host);
@@ -161,19 +162,11 @@ class Steering {
       return revisit_in(kLookForHostsEvery);
     }
     if (const Duration rest = placement_.failures().rest_of(*fleet_.vm(vm_.name())); rest > 0s) return revisit_in(rest);
-    const Placement::Choice choice = placement_.choose(wish_to_recover());
+    const Placement::Choice choice = placement_.choose(wish_to_recover(vm_, context_));
     if (choice.is_sound()) reassign_to(*choice.host);
   }
 
  private:
-  // A host runs one process under a name, and leaves an unrecorded one as it is.
-  Wish wish_to_recover() const {
-    Wish wish = Wish::to_recover(*fleet_.vm(vm_.name()), fleet_);
-    wish.excluded = hosts_named(vm_);
-    for (const auto& [host, copy] : unrecorded_copies_of(vm_.name(), context_)) wish.excluded.push_back(host);
-    return wish;
-  }
-
   Wish wish_to_migrate() {
     const Vm& vm = *fleet_.vm(vm_.name());
     const Drain* drain = fleet_.drain(migration().drain());
@@ -537,14 +530,16 @@ class Steering {
     // No backoff is longer, but a new planner may have gone on from an old reading of the clock.
     if (until_retry > 0s && until_retry <= std::max<Duration>(2s, deadline() / 10)) return revisit_in(until_retry);
     const Host* source = fleet_.host(vm_.owner());
-    if (!source || !source->up()) return await_source();
+    // The host of a stopped guest has no part in its move, and can start nothing without changing the record.
+    const bool needs_source = !migration::is_powered_off(vm_);
+    if (!source || (needs_source && !source->up())) return await_source();
     if (has_lost_track_of_time(*source)) {
       const std::string why = fmt::format(
           "host {} rebooted and the planning controller changed, so the time left is unknown", source->name);
       return fail_with(
           failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why, "start the migration again").failure());
     }
-    if (!is_timed_by(*source) && reports_.awaits_clock_of(*source)) return await_source();
+    if (needs_source && !is_timed_by(*source) && reports_.awaits_clock_of(*source)) return await_source();
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
     const bool down = migration::is_down_after_failed_start(vm_) || migration::is_powered_off(vm_);
     // An agent of an older version does not record that a VM runs.

@@ -2,6 +2,7 @@
 #include "control/migrations/planner.h"
 
 #include "control/migrations/pacing.h"
+#include "control/migrations/recovery.h"
 #include "control/migrations/schedule.h"
 #include "control/migrations/vm_policy.h"
 #include "control/placement/booking.h"
@@ -140,7 +141,7 @@ void Planner::review_soon(const std::string& name) {
   const Vm* vm = membership_.planning() ? context_.fleet.vm(name) : nullptr;
   if (!vm) return;
   if (vm->owner->record.fenced() && vm->record.attempt().state() == cluster::Attempt::OPEN) {
-    lost_.emplace(-vm->record.policy().priority(), name);
+    lost_.emplace(-urgency_to_recover(vm->record), name);
   } else {
     (is_pressing(*vm, context_.fleet) ? pressing_ : routine_).push(name);
   }
@@ -261,7 +262,7 @@ void Planner::review(const Vm& vm, bool redirect) {
   if (migration) course.migration = migration->record;
   const bool queued = migration && migration->stored().state() == v1::Migration::QUEUED;
   const bool may_start = queued && may_leave_queue(vm, migration->stored());
-  advance(course, context_, reports_, placement_, may_start);
+  advance_in_turn(vm, course, may_start);
   if (course.clearing) room_maker_.begin(vm, course);
   // Those that wait for room after a fence look again together, so that room which is freed goes by priority too.
   if (course.revisit > 0s && vm.owner->record.fenced())
@@ -278,6 +279,18 @@ void Planner::review(const Vm& vm, bool redirect) {
     transaction.reads.push_back({keys::kMigration + migration->name});
   }
   write(vm, std::move(course), std::move(transaction));
+}
+
+// A stopped guest of a fenced host gets only the room that the VMs which are down would leave. The order of reviews
+// does not see to that, since their hosts may not be fenced yet, or their writes may have failed.
+void Planner::advance_in_turn(const Vm& vm, Course& course, bool may_start) {
+  RecoveryRehearsal rehearsal(context_, placement_);
+  const bool goes_last = vm.owner->record.fenced() && vm.record.power() != cluster::VmRecord::ON;
+  if (goes_last && placement_.choose(wish_to_recover(vm.record, context_)).host) {
+    rehearsal.place_vms_of(context_.fleet.fenced_hosts());
+    rehearsal.place_vms_of(context_.fleet.unreachable_hosts());
+  }
+  advance(course, context_, reports_, placement_, may_start);
 }
 
 bool Planner::start(const Vm& vm, const Drain& drain) {

@@ -68,6 +68,7 @@ class Planner : public Fleet::Listener {
   void stop_waiting_for_limit(const std::string& vm);
   bool source_has_time_for(const Vm& vm, const v1::Migration& migration) const;
   void review(const Vm& vm, bool redirect = false);
+  void advance_in_turn(const Vm& vm, Course& course, bool may_start);
   void count_ending(const v1::Migration& migration);
   void count_late_tally(const Vm& vm);
   void count_with(const v1::Tally* tally, const Migration& migration);
@@ -81,7 +82,7 @@ class Planner : public Fleet::Listener {
   Placement& placement_;
   RoomMaker room_maker_;
   std::function<void(const Host&)> on_written_;
-  // The VMs of fenced hosts, by their priorities, negated. The first to be reviewed gets what room there is.
+  // The VMs of fenced hosts, by urgency_to_recover(), negated. The first to be reviewed gets what room there is.
   std::set<std::pair<int32_t, std::string>> lost_;
   Queue pressing_;
   Queue routine_;

@@ -28,9 +28,10 @@ bool may_be_moved_aside(const Vm& vm, const Vm& newcomer, const Fleet& fleet) {
   const bool at_rest =
       record.migration().empty() && !migration::has_leftover(record, HostName{record.owner()}) && !record.deleting();
   const bool runs = record.epoch_run() != 0 && record.start_failures().empty();
-  if (!at_rest || !runs || record.generation() != newcomer.record.generation()) return false;
+  const bool stopped = migration::is_powered_off(record);
+  if (!at_rest || !(runs || stopped) || record.generation() != newcomer.record.generation()) return false;
   // Nobody could have given it notice.
-  if (record.policy().notice_ms() != 0 || record.policy().has_window()) return false;
+  if (!stopped && (record.policy().notice_ms() != 0 || record.policy().has_window())) return false;
   const Names& earlier = fleet.migrations_of_vm(vm.name);
   if (earlier.empty()) return true;
   const v1::Migration& last = fleet.migration(*earlier.rbegin())->stored();

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "control/state/keys.h"
+#include "migration/ownership/record.h"
 
 namespace baton::control {
 namespace {
@@ -56,7 +57,8 @@ std::string Rivals::describe(const Host& host) const {
 
 std::vector<const Host*> hosts_occupied_by(const Vm& vm, const Fleet& fleet) {
   std::vector<const Host*> hosts;
-  for (const std::string* name : {&vm.record.owner(), &vm.record.attempt().destination(), &vm.record.fallback()}) {
+  for (const std::string* name : {&vm.record.owner(), &vm.record.attempt().destination(), &vm.record.fallback(),
+                                  &migration::restart_destination(vm.record)}) {
     if (!name->empty()) hosts.push_back(&fleet.hosts().at(*name));
   }
   return hosts;

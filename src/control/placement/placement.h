@@ -40,6 +40,30 @@ class Placement : public Fleet::Listener {
   };
   using Unplaced = std::vector<std::pair<const Vm*, v1::Failure>>;
 
+  // Takes room as hold() does, for as long as it lives. It leaves no trace, so the same choices can be made again.
+  class Trial {
+   public:
+    explicit Trial(Placement& placement) : placement_(placement) {}
+    Trial(const Trial&) = delete;
+    Trial& operator=(const Trial&) = delete;
+    ~Trial();
+
+    void take(const Host& host, const Resources& resources);
+    void give(const Host& host, const Resources& resources) { take(host, Resources{} - resources); }
+
+   private:
+    // With the values of `chosen` from before it.
+    struct Taken {
+      HoldId hold;
+      const Host* host = nullptr;
+      uint64_t host_chosen = 0;
+      uint64_t rack_chosen = 0;
+    };
+
+    Placement& placement_;
+    std::vector<Taken> taken_;
+  };
+
   // Room on a host that has been unreachable for longer is not waited for. A slow reboot takes less.
   static constexpr Duration kLongestAbsence = 30min;
 

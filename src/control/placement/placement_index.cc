@@ -154,6 +154,21 @@ void Placement::release(const HoldId& id) {
   on_host_load(*hold.mapped().host);
 }
 
+void Placement::Trial::take(const Host& host, const Resources& resources) {
+  const uint64_t host_chosen = placement_.seats_[&host].chosen;
+  const uint64_t rack_chosen = placement_.racks_[host.spec().rack()].chosen;
+  taken_.push_back({placement_.hold("", host, resources, Bytes{}, nullptr), &host, host_chosen, rack_chosen});
+}
+
+Placement::Trial::~Trial() {
+  for (; !taken_.empty(); taken_.pop_back()) {
+    const Taken& last = taken_.back();
+    placement_.seats_[last.host].chosen = last.host_chosen;
+    placement_.racks_[last.host->spec().rack()].chosen = last.rack_chosen;
+    placement_.release(last.hold);
+  }
+}
+
 void Placement::keep_room(const Vm& vm, const Host& host) {
   stop_keeping_room(vm.name);
   kept_[vm.name] = hold(vm.name, host, vm.resources, Bytes{}, nullptr);

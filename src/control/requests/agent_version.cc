@@ -11,6 +11,7 @@ namespace {
 using Release = std::pair<uint32_t, uint32_t>;
 
 constexpr Release kOldestServed{0, 1};
+constexpr Release kRestartsSince{0, 2};
 
 // 0.0 if the text is no version.
 Release release_of(const std::string& version) {
@@ -39,6 +40,10 @@ absl::Status check_agent_version(const cluster::Hello& hello, const std::string&
   return absl::FailedPreconditionError(
       fmt::format("the agent of host {} has version {}.{}, and this controller only {}; upgrade the controllers first",
                   spec.name(), release.first, release.second, own));
+}
+
+bool restarts_vms(const v1::HostSpec& host) {
+  return release_of(host.version()) >= kRestartsSince;
 }
 
 }  // namespace baton::control

@@ -90,6 +90,13 @@ absl::Status yield_to_later_calls(Calls::Write& write, const Calls::Subjects& su
   return absl::OkStatus();
 }
 
+v1::EndedProcess present_process_of(const cluster::VmRecord& record) {
+  v1::EndedProcess process;
+  process.set_host(record.owner());
+  process.set_epoch(record.epoch());
+  return process;
+}
+
 const Vm* vm_of(const cluster::Receipt& receipt, int index, const Fleet& fleet) {
   const Vm* vm = fleet.vm(receipt.names(index));
   // An older controller noted no ids.
@@ -225,6 +232,7 @@ void Calls::commit(const std::shared_ptr<Change>& change, Write write, const abs
   receipt.set_fingerprint(change->request.fingerprint);
   receipt.mutable_names()->Add(write.names.begin(), write.names.end());
   receipt.mutable_vm_ids()->Add(write.vm_ids.begin(), write.vm_ids.end());
+  if (write.ended) *receipt.mutable_ended() = *write.ended;
   Names topic_keys;
   for (const Subjects& subjects : write.decides) {
     for (const uint64_t hash : hashes_of(subjects)) receipt.add_decided(hash);

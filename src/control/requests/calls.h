@@ -48,6 +48,8 @@ class Calls {
     std::string detail;
     // What a request from before this one must leave alone.
     std::vector<Subjects> decides;
+    // The process that it orders to end, if any.
+    std::optional<v1::EndedProcess> ended;
     // Called once the outcome is in.
     std::function<void(const store::Outcome&)> afterwards;
   };
@@ -150,6 +152,7 @@ absl::Status refused(fmt::format_string<Args...> format, Args&&... args) {
   return absl::FailedPreconditionError(fmt::format(format, std::forward<Args>(args)...));
 }
 
+v1::EndedProcess present_process_of(const cluster::VmRecord& record);
 // The VM that one of a receipt's names stood for, or null if that VM is gone.
 const Vm* vm_of(const cluster::Receipt& receipt, int index, const Fleet& fleet);
 

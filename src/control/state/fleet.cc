@@ -9,6 +9,7 @@
 
 #include "control/state/keys.h"
 #include "hypervisor/shape.h"
+#include "migration/ownership/record.h"
 
 namespace baton::control {
 namespace {
@@ -95,6 +96,7 @@ std::vector<std::string> hosts_named(const cluster::VmRecord& record) {
   add(record.owner());
   add(record.attempt().destination());
   add(record.fallback());
+  add(migration::restart_destination(record));
   for (const auto& leftover : record.leftovers()) add(leftover.host());
   return hosts;
 }

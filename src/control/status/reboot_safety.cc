@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "control/hosts/sessions.h"
+#include "migration/ownership/record.h"
 
 namespace baton::control {
 namespace {
@@ -25,6 +26,7 @@ std::string describe_attempt(const Host& host) {
   const Vm& vm = **host.vms.begin();
   if (vm.record.attempt().destination() == host.name) return fmt::format("VM {} is migrating to it", vm.name);
   if (vm.record.fallback() == host.name) return fmt::format("VM {} comes back if it fails to start", vm.name);
+  if (migration::restart_destination(vm.record) == host.name) return fmt::format("VM {} is to restart on it", vm.name);
   return fmt::format("it has yet to drop its copy of VM {}", vm.name);
 }
 

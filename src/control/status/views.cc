@@ -6,9 +6,12 @@
 #include "control/bandwidth/bandwidth.h"
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/course.h"
+#include "control/migrations/recovery.h"
 #include "control/migrations/schedule.h"
+#include "control/requests/calls.h"
 #include "control/requests/etags.h"
 #include "control/status/reboot_safety.h"
+#include "hypervisor/backends.h"
 #include "migration/ownership/record.h"
 
 namespace baton::control {
@@ -19,8 +22,8 @@ std::string waiting_for_host(const std::string& host, std::string_view action) {
                      action);
 }
 
-std::string wait_to_recover(const Vm& vm, const Fleet& fleet, const Placement& placement) {
-  const Wish wish = Wish::to_recover(vm, fleet);
+std::string wait_to_recover(const Vm& vm, const Context& context, const Placement& placement) {
+  const Wish wish = wish_to_recover(vm.record, context);
   return fmt::format("waiting for room on another host, since {} is fenced{}", vm.owner->name,
                      placement.choose(wish).host ? "" : ": " + placement.explain(wish).detail());
 }
@@ -147,7 +150,7 @@ v1::Vm Views::of(const Vm& vm) const {
   view.set_host(vm.record.owner());
   view.set_epoch(vm.record.epoch());
   view.set_migration(vm.record.migration());
-  view.set_earlier_journals(vm.record.earlier_journals_size());
+  if (!hypervisor::is_real_guest(vm.record.spec())) view.set_earlier_journals(vm.record.earlier_journals_size());
   view.set_etag(etag_of(vm, context_));
   if (vm.record.has_policy()) *view.mutable_policy() = vm.record.policy();
   if (auto move = planned_move_of(vm, context_)) *view.mutable_planned_move() = *std::move(move);
@@ -167,9 +170,11 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));
   } else if (vm.owner->record.fenced()) {
     const std::string rivals = wait_for_rival_copies(vm.record, context_);
-    view.set_waiting_for(rivals.empty() ? wait_to_recover(vm, fleet_, placement_) : rivals);
+    view.set_waiting_for(rivals.empty() ? wait_to_recover(vm, context_, placement_) : rivals);
   } else if (!vm.owner->up() && !vm.record.owner().empty()) {
     view.set_waiting_for(waiting_for_host(vm.owner->name, "return"));
+    if (view.state() == v1::Vm::STOPPED)
+      *view.mutable_waiting_for() += fmt::format(". Since it is stopped, `baton migrate {}` needs no fence", vm.name);
   } else if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) {
     view.set_waiting_for(std::move(wait));
   } else if (vm.record.power() == cluster::VmRecord::SHUT_DOWN && view.state() != v1::Vm::STOPPED) {
@@ -183,6 +188,18 @@ v1::Vm Views::of(const Vm& vm) const {
       view.set_waiting_for(fmt::format("waiting for host {} to say that it runs the VM", vm.owner->name));
   }
   return view;
+}
+
+v1::Vm Views::of_deleted_vm(const std::string& name) {
+  v1::Vm view;
+  view.set_name(name);
+  view.set_state(v1::Vm::DELETING);
+  return view;
+}
+
+v1::Vm Views::of_vm_in(const cluster::Receipt& receipt) const {
+  const Vm* vm = vm_of(receipt, 0, fleet_);
+  return vm ? of(*vm) : of_deleted_vm(receipt.names(0));
 }
 
 std::string Views::wait_for_room(const Vm& vm) const {

@@ -18,6 +18,9 @@ class Views {
   v1::Vm of(const Vm& vm) const;
   v1::Migration of(const Migration& migration) const;
   v1::Drain of(const Drain& drain) const;
+  static v1::Vm of_deleted_vm(const std::string& name);
+  // The VM that a call changed, as it is now. It may be gone, and another may have its name.
+  v1::Vm of_vm_in(const cluster::Receipt& receipt) const;
 
   static v1::Host::State state_of(const Host& host);
   v1::Vm::State state_of(const Vm& vm) const;

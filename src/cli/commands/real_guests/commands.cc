@@ -24,10 +24,14 @@ void change_power(Context& context, const PowerArguments& arguments, PowerCall c
   request.set_etag(context.etag(request.name()));
   request.set_idempotency_key(context.idempotency_key());
   v1::Vm vm = context.client().call(call, request);
-  if (!arguments.no_wait) {
-    await_effect(
-        request.name() + otherwise, [&] { return is_settled(vm = context.client().get(&Stub::GetVm, request.name())); },
-        [&] { context.client().call(call, request); });
+  // A repeat of a stop may find that the guest has been started since.
+  if (!arguments.no_wait && !vm.has_ended()) {
+    const auto look = [&] {
+      // Its name may be another VM's by now.
+      if (vm.state() == v1::Vm::DELETING) throw Error(Exit::kFailed, request.name() + " has since been deleted");
+      return is_settled(vm = context.client().get(&Stub::GetVm, request.name()));
+    };
+    await_effect(request.name() + otherwise, look, [&] { vm = context.client().call(call, request); });
   }
   context.print(list_view(std::vector{vm}));
 }
@@ -54,7 +58,8 @@ void add_start(CLI::App& vm, Context& context) {
   CLI::App& command = add_command(vm, "start", "Boot a real guest that has stopped", {"baton vm start web"});
   auto& arguments = on_run<PowerArguments>(command, [&](const PowerArguments& given) {
     change_power(context, given, &Stub::StartVm, " has not started", [](const v1::Vm& vm) {
-      if (vm.state() != v1::Vm::FAILED) return vm.state() != v1::Vm::STARTING && vm.state() != v1::Vm::UNKNOWN;
+      if (!is_down(vm)) require_running(vm, "started");
+      if (vm.state() != v1::Vm::FAILED) return is_running(vm);
       throw Error(Exit::kFailed,
                   fmt::format("{}. The hosts keep trying until you stop {}", vm.waiting_for(), vm.name()));
     });

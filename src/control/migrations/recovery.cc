@@ -1,0 +1,70 @@
+// Each answer comes from the mirror and from placement's index.
+#include "control/migrations/recovery.h"
+
+#include "control/hosts/unrecorded.h"
+#include "migration/ownership/record.h"
+
+namespace baton::control {
+
+bool should_run(const cluster::VmRecord& record) {
+  return !record.deleting() && record.power() == cluster::VmRecord::ON;
+}
+
+int32_t urgency_to_recover(const cluster::VmRecord& record) {
+  return should_run(record) ? record.policy().priority() : -INT32_MAX;
+}
+
+// A host runs one process under a name, and leaves an unrecorded one as it is.
+Wish wish_to_recover(const cluster::VmRecord& record, const Context& context) {
+  Wish wish = Wish::to_recover(*context.fleet.vm(record.name()), context.fleet);
+  wish.excluded = hosts_named(record);
+  for (const auto& [host, copy] : unrecorded_copies_of(record.name(), context)) wish.excluded.push_back(host);
+  return wish;
+}
+
+std::string obstacle_to_new_owner(const cluster::VmRecord& record, const Context& context, const Quorum& quorum) {
+  if (context.awaits_majority() || quorum.is_lost()) return "too few voters are up; see `baton cluster show`";
+  return wait_to_start_elsewhere(record, context);
+}
+
+bool RecoveryRehearsal::place_vms_of(const Names& hosts) {
+  const Fleet& fleet = context_.fleet;
+  std::map<std::pair<int32_t, std::string>, const Vm*> in_order;
+  for (const std::string& name : hosts) {
+    for (const Vm* vm : fleet.host(name)->vms) {
+      if (vm->owner->name != name || !should_run(vm->record) || !context_.is_current(vm->record)) continue;
+      in_order[{-urgency_to_recover(vm->record), vm->name}] = vm;
+    }
+  }
+  std::vector<const Vm*> waiting;
+  for (const auto& [rank, vm] : in_order) {
+    if (!place(*vm, wish_to_recover(vm->record, context_))) waiting.push_back(vm);
+  }
+  if (waiting.empty()) return true;
+
+  // The destination of an attempt or a restart gives its room back a moment later. That helps only if it takes VMs.
+  for (const auto& [rank, vm] : in_order) {
+    for (const std::string& name : {vm->record.attempt().destination(), migration::restart_destination(vm->record)}) {
+      if (const Host* destination = fleet.host(name)) trial_.give(*destination, vm->resources);
+    }
+  }
+  std::erase_if(waiting, [&](const Vm* vm) {
+    cluster::VmRecord settled = vm->record;
+    settled.clear_attempt();
+    migration::withdraw_restart(settled);
+    return place(*vm, wish_to_recover(settled, context_));
+  });
+  return waiting.empty();
+}
+
+bool RecoveryRehearsal::place(const Vm& vm, Wish wish) {
+  const std::string& group = vm.record.policy().group();
+  for (const auto& [rival, host] : groups_[group]) wish.rivals.add(*rival, *host, /*stays=*/true);
+  const Host* host = placement_.choose(wish).host;
+  if (!host) return false;
+  trial_.take(*host, vm.resources);
+  if (!group.empty()) groups_[group].emplace_back(&vm, host);
+  return true;
+}
+
+}  // namespace baton::control

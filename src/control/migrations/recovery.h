@@ -1,0 +1,39 @@
+// Whether, where and in what order VMs that have no process start on other hosts. The planner acts on these answers,
+// and whatever would end a VM so as to start it elsewhere asks for them first.
+#pragma once
+
+#include "control/hosts/quorum.h"
+#include "control/placement/placement.h"
+
+namespace baton::control {
+
+// If its process ended, it would get another. One whose guest is being stopped would not.
+bool should_run(const cluster::VmRecord& record);
+// The most urgent gets room first. That is its priority, but any VM that should run is more urgent than one that is
+// stopped.
+int32_t urgency_to_recover(const cluster::VmRecord& record);
+// `record` is the VM's, with any changes that are yet to be written.
+Wish wish_to_recover(const cluster::VmRecord& record, const Context& context);
+// Why no other host could start the VM now, whatever room it had. Empty if one could.
+std::string obstacle_to_new_owner(const cluster::VmRecord& record, const Context& context, const Quorum& quorum);
+
+// Gives VMs the room that the planner would give them if their hosts were fenced, for as long as it lives.
+class RecoveryRehearsal {
+ public:
+  RecoveryRehearsal(const Context& context, Placement& placement)
+      : context_(context), placement_(placement), trial_(placement) {}
+
+  // Returns whether every VM of these hosts that should run has found room.
+  bool place_vms_of(const Names& hosts);
+
+ private:
+  bool place(const Vm& vm, Wish wish);
+
+  const Context& context_;
+  const Placement& placement_;
+  Placement::Trial trial_;
+  // Where it has put the VMs of each group.
+  std::map<std::string, std::vector<std::pair<const Vm*, const Host*>>> groups_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,27 @@
+// Tells a controller whether this host could claim a VM on the shared storage now.
+#pragma once
+
+#include "baton/cluster.pb.h"
+#include "storage/registry.h"
+
+namespace baton::host {
+
+class StorageProber {
+ public:
+  StorageProber(const storage::Registry& registry, std::function<void(cluster::HostMessage)> send)
+      : registry_(registry), send_(std::move(send)) {}
+
+  // The answer rests on a read that began after the question came. It may not come, so the controller asks again.
+  void probe(const cluster::StorageProbe& question);
+
+ private:
+  void answer(const cluster::StorageProbe& question, const std::string& error);
+
+  const storage::Registry& registry_;
+  std::function<void(cluster::HostMessage)> send_;
+  // The VMs whose folders are being read. Reads of a mount that hangs must not pile up.
+  std::set<std::string> reading_;
+  Lifetime lifetime_;
+};
+
+}  // namespace baton::host
