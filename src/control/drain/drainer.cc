@@ -419,7 +419,8 @@ bool Drainer::is_called_for(const Source& source, const Drain& drain, Bytes mean
 bool Drainer::start_next(Source& source, const Drain& drain) {
   const Vm& vm = *source.queue.back();
   source.queue.pop_back();
-  if (!helpers_.planner.start(vm, drain)) {
+  // Its window may have closed while it was queued.
+  if (wait_for_schedule(vm, drain, context_) > 0s || !helpers_.planner.start(vm, drain)) {
     source.waiting = true;
     const Host* clearing = helpers_.planner.host_cleared_for(vm.name);
     if (!clearing) return false;

@@ -28,10 +28,12 @@ Duration notice_left(const Vm& vm, uint64_t announced_at, const Context& context
   return std::max<Duration>(from_ms(vm.record.policy().notice_ms()) - given, 0s);
 }
 
+bool has_guest_to_disturb(const Vm& vm) {
+  return vm.record.start_failures().empty() && !migration::is_powered_off(vm.record);
+}
+
 Duration wait_since(const Vm& vm, uint64_t announced_at, const v1::Overrides& overrides, const Context& context) {
-  if (!vm.record.has_policy() || overrides.emergency()) return {};
-  // There is no guest to disturb.
-  if (!vm.record.start_failures().empty() || migration::is_powered_off(vm.record)) return {};
+  if (!vm.record.has_policy() || overrides.emergency() || !has_guest_to_disturb(vm)) return {};
   const Duration notice = notice_left(vm, announced_at, context);
   return notice + until_open(vm.record.policy(), context.wall_ms() + to_ms(notice));
 }
@@ -83,7 +85,7 @@ const Vm* vm_not_yet_due(const Host& host, const Rollout& rollout, const Context
   std::vector<const Vm*> with_windows;
   std::vector<const Vm*> waiting;
   for (const Vm* vm : host.vms) {
-    if (vm->owner != &host) continue;
+    if (vm->owner != &host || !has_guest_to_disturb(*vm)) continue;
     if (vm->record.policy().has_window()) with_windows.push_back(vm);
     if (wait_for_schedule(*vm, rollout, context) == 0s) continue;
     if (notice_left(*vm, rollout.record.started_at(), context) > 0s) return vm;

@@ -43,6 +43,7 @@ void HostFailures::on_host(const Host& host) {
 void HostFailures::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
   // What is there when the mirror is first read may be of any age.
   if (!fleet_.ready()) return;
+  if (!vm || vm->record.owner() != before.owner()) tried_in_vain_.erase(before.name());
   if (!vm) {
     if (failed_starts_.erase(before.name()) == 0) return;
     for (auto& [host, failure] : failures_) {
@@ -80,8 +81,10 @@ void HostFailures::on_ending(const Vm& vm) {
     case v1::REASON_DEVICE:
     case v1::REASON_CHECKSUM:
       return note(ending.destination(), {.source = ending.source()}, kAfterALostAttempt, std::move(what));
-    default:
+    case v1::REASON_CANCELLED:
       return;
+    default:
+      tried_in_vain_[vm.name][ending.destination()] = clock_.now_ms();
   }
 }
 
@@ -120,7 +123,9 @@ const HostFailures::Failure* HostFailures::last_of(const Host& host) const {
 
 HostFailures::Doubts HostFailures::doubts_about(const Host& host, const Wish& wish) const {
   const auto is_since = [&](uint64_t at_ms) { return wish.failing_since_ms && at_ms >= *wish.failing_since_ms; };
-  Doubts doubts{.tried = host.name == wish.last_resort};
+  const auto* tries = wish.failing_since_ms ? find(tried_in_vain_, wish.vm) : nullptr;
+  const uint64_t* tried_at = tries ? find(*tries, host.name) : nullptr;
+  Doubts doubts{.tried = host.name == wish.last_resort || (tried_at && is_since(*tried_at))};
   if (const auto* rack = wish.failing_since_ms ? find(racks_, host.spec().rack()) : nullptr) {
     doubts.rack_tried = rack->front().host && is_since(rack->front().at_ms);
   }

@@ -76,6 +76,8 @@ class HostFailures : public Fleet::Listener {
   std::unordered_map<const Host*, Failure> failures_;
   // By VM, since it last ran.
   std::map<std::string, int64_t> failed_starts_;
+  // By VM, since it last moved, and by destination: when an attempt last failed in a way that says nothing of others.
+  std::map<std::string, std::map<std::string, uint64_t>> tried_in_vain_;
   // The last two hosts of each rack to fail, the earlier first.
   std::map<std::string, std::array<InRack, 2>> racks_;
 };
