@@ -8,7 +8,8 @@ With --control the window is never open during the drain.
 import sys
 import time
 
-from rig.qemu_guests import conclude, within
+from rig.cluster import finish
+from rig.powered_site import within
 from support.cluster import SMALL, Cluster, eventually
 
 CONTROL = "--control" in sys.argv
@@ -47,4 +48,4 @@ def shows():
         return moved
 
 
-conclude(shows)
+finish(shows)

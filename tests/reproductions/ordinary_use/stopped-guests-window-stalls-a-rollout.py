@@ -6,7 +6,9 @@ open, and begins the host, which then holds the rollout's only place for days. W
 
 import time
 
-from rig.qemu_guests import CONTROL, cluster_with_images, conclude, within
+from rig.cluster import finish
+from rig.powered_site import within
+from rig.qemu_guests import CONTROL, cluster_with_images
 from support.cluster import SMALL
 
 
@@ -29,4 +31,4 @@ def shows():
         return not went_on
 
 
-conclude(shows)
+finish(shows)
