@@ -14,7 +14,16 @@ The VM runs on, and nothing is lost.
 is still there, so a tighter budget can still strand a guest.
 
 **Still open.** Those 60 passed by luck: of 30 other sets of seeds, 19 had a move that failed. The queue on the way back was counted twice in the prediction, and as growing in the
-grant's way. With that corrected, 9 sets of the 30 have one. Each lost a pause and then spent its whole allowance. The pings that decide the grant's reserve wait behind the pause's own bytes, and to discount them would
-weaken the guard on the budget.
+grant's way. With that corrected, 9 sets of the 30 had one. In each, the source had kept too much in reserve for the grant, undone a pause, and then spent the guest's whole allowance.
+
+| Change | Sets of 60 moves with a failure, of 40 |
+| --- | --- |
+| None | 10 |
+| The prediction is no longer doubled once the throttle is spent | 10 |
+| A pause that keeps its link discounts the wait of its last ping behind its own bytes | 5 |
+| **Both (kept)** | 3 |
+| Both, and the reserve leaves out the queue on the way back | 1 |
+
+The last would guard the budget with an estimate that lags. The tenant's standing queue is also taken for distance, which none of these mends.
 
 **Tests.** `Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause`; and `Starvation.SuchAGuestIsNeverRefused`, which is expected to fail.

@@ -71,8 +71,10 @@ struct Situation {
   }
   Duration stop_and_resume() const { return devices.stop_time() + devices.resume_time() + kWakeUps; }
   Duration predicted_pause() const { return predict_pause(time_to_send(left()), devices.time_to_load_rest()); }
-  // Once a prediction has been wrong, what more rounds could remove counts double.
-  Duration cautious_pause() const { return predicted_pause() + (limits.wary ? time_to_copy() : Duration{}); }
+  // Once a prediction has been wrong, what more rounds could remove counts double, for as long as a throttle could.
+  Duration cautious_pause() const {
+    return predicted_pause() + (limits.wary && !limits.throttle_is_spent ? time_to_copy() : Duration{});
+  }
   // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.
   bool fits(Duration pause) const { return fits_budget(pause, limits.pause_budget); }
   bool fits() const { return fits(cautious_pause()); }

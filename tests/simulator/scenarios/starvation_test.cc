@@ -357,9 +357,10 @@ TEST(Starvation, ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause) {
   EXPECT_LT(beside_a_queue, 6s);
 }
 
-// Expected to fail: about one such move in 150 is refused, which is among the README's known issues.
+// Expected to fail: about one such move in 800 is refused, which is among the README's known issues.
 TEST(Starvation, SuchAGuestIsNeverRefused) {
-  const Duration longest = longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/true, /*seeds=*/3000);
+  if (BATON_SANITIZED) GTEST_SKIP() << "so many moves would take minutes";
+  const Duration longest = longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/true, /*seeds=*/10'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 6s), "longest");
 }
 
