@@ -45,6 +45,8 @@ def test_a_vm_that_moved_after_the_copy_was_made_runs_only_where_it_moved_to(res
 
 
 def test_an_idle_vm_begins_a_new_journal_after_a_rollback_that_nothing_else_shows(cluster):
+    # A checkpoint is an input too, so the VM would not be idle.
+    cluster.restart("host-0", "--checkpoint-rate", "0")
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
     cluster.run("vm", "write", "db", 1, 111)
     copy_store(cluster)
