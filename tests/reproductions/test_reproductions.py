@@ -5,6 +5,7 @@ leaves the trigger out."""
 import contextlib
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -60,6 +61,8 @@ def run(script, *flags):
     """The first line of what it raises is the reason that scripts/test gives at its end."""
     if "rig.qemu_guests" in script.read_text() and obstacle():
         pytest.skip(obstacle())
+    if "rig.fuse_mount" in script.read_text() and not (shutil.which("bindfs") and os.access("/dev/fuse", os.W_OK)):
+        pytest.skip("needs bindfs and /dev/fuse")
     status, lines = execute(script, *flags)
     print(*lines, sep="\n")
     last_lines = "\n".join(lines[-12:])
