@@ -1,10 +1,12 @@
 """Every member of a store of 200 MiB loses power, and so does a VM's host. The VM should answer within 3 s of their start. But its
-recovery waits until one member has checked its database and founded the store again, and another has copied it."""
+recovery waits until one member has checked its database and founded the store again, and another has copied it. The network
+carries 400 Mbit/s, so that the copy alone takes too long on any machine."""
 
 import os
 import time
 
-from rig.cluster import finish, pb, wait
+from rig.cluster import pb, wait
+from rig.data_path import in_own_network, sh
 from rig.site_events import SMALL
 from rig.store_members import MEMBERS, Stores
 
@@ -19,6 +21,7 @@ def main():
         c.confirmed_write("host-0", "db-0", 1, 7, seconds=60)
         c.cut_power(*MEMBERS)
         c.power_off("host-0")
+        sh(*"tc qdisc add dev lo root tbf rate 400mbit burst 256kb latency 50ms".split())
         c.start(*MEMBERS, "host-0")
         began = time.monotonic()
         wait(lambda: c.guest("host-0/run", "db-0", "read 1") == "ok 7", 30)
@@ -27,4 +30,4 @@ def main():
         return took > 3
 
 
-finish(main)
+in_own_network(main)
