@@ -15,6 +15,7 @@
 #include "control/migrations/schedule.h"
 #include "control/state/keys.h"
 #include "control/status/drain_rules.h"
+#include "migration/ownership/record.h"
 
 namespace baton::control {
 namespace {
@@ -228,7 +229,9 @@ void Drainer::survey(Source& source, const Drain& drain) {
   for (const Vm* vm : host.vms) {
     const cluster::VmRecord& record = vm->record;
     // One that is on its way here will have to leave again. So will one that comes back.
-    if (record.attempt().destination() == host.name || record.fallback() == host.name) ++source.remaining;
+    if (record.attempt().destination() == host.name || record.fallback() == host.name ||
+        migration::restart_destination(record) == host.name)
+      ++source.remaining;
     // A deleted one runs on until its host has ended it, and then has no owner.
     if (vm->owner == &host && record.deleting()) ++source.remaining;
     if (vm->owner != &host || record.deleting()) continue;
@@ -416,7 +419,8 @@ bool Drainer::is_called_for(const Source& source, const Drain& drain, Bytes mean
 bool Drainer::start_next(Source& source, const Drain& drain) {
   const Vm& vm = *source.queue.back();
   source.queue.pop_back();
-  if (!helpers_.planner.start(vm, drain)) {
+  // Its window may have closed while it was queued.
+  if (wait_for_schedule(vm, drain, context_) > 0s || !helpers_.planner.start(vm, drain)) {
     source.waiting = true;
     const Host* clearing = helpers_.planner.host_cleared_for(vm.name);
     if (!clearing) return false;
