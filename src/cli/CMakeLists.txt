@@ -1,5 +1,5 @@
 baton_library(baton_cli
-  SOURCES backup.cc client.cc hook.cc
+  SOURCES backup.cc client.cc hook.cc watchdog.cc
           fencing/device_text.cc local/console.cc output/fencing_views.cc
           local/free_ports.cc local/guest.cc local/local_cluster.cc local/processes.cc local/vm_group.cc
           output/explain.cc output/policy_views.cc output/real_guest_views.cc
@@ -15,6 +15,6 @@ baton_program(baton
           commands/label_command.cc commands/revocation_commands.cc commands/storage_commands.cc commands/vm_commands.cc
           fencing/commands.cc fencing/events_command.cc fencing/restart_command.cc
           commands/real_guests/commands.cc local/real_guest_flags.cc
-          commands/policy_commands.cc rollouts/commands.cc rollouts/watchdog.cc rollouts/worker.cc
+          commands/policy_commands.cc rollouts/commands.cc rollouts/worker.cc
   USES baton_cli baton_qemu_probe baton_settings
   SIMULATION baton_behaviour_flags)

@@ -1,4 +1,4 @@
-// Starts the command's watchdog (rollouts/watchdog.h), and talks to it.
+// Starts the command's watchdog (watchdog.h), and talks to it.
 #include "cli/hook.h"
 
 #include <fcntl.h>
@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "cli/error.h"
-#include "cli/rollouts/watchdog.h"
+#include "cli/watchdog.h"
 
 namespace baton::cli {
 namespace {

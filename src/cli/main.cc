@@ -7,7 +7,7 @@
 #include "cli/commands/backend_flags.h"
 #include "cli/commands/commands.h"
 #include "cli/output/table.h"
-#include "cli/rollouts/watchdog.h"
+#include "cli/watchdog.h"
 
 #ifdef BATON_SIMULATION
 #include "simulation/settings/behaviour_flags.h"

@@ -49,6 +49,7 @@ class Worker {
         // To exit now would kill the commands that are in the middle of their maintenance.
         if (error.exit() != Exit::kUnreachable && jobs_.empty()) throw;
         take_at_ = try_again_after(error);
+        for (Job& job : jobs_) job.in_doubt |= error.exit() != Exit::kUnreachable;
       }
       std::this_thread::sleep_for(kLookEvery);
     }
@@ -62,6 +63,8 @@ class Worker {
     Time renewed_at;
     std::unique_ptr<Hook> hook;
     std::string report_key = new_key();
+    // Another call was refused, perhaps because the store has lost the lease too.
+    bool in_doubt = false;
     // The lease is lost, and the command is being killed.
     bool given_up = false;
     Time call_at{};
@@ -105,7 +108,7 @@ class Worker {
     if (job.given_up) return outcome.has_value();
     if (Time::clock::now() < job.call_at) return false;
     if (!outcome) {
-      if (Time::clock::now() - job.renewed_at > flags_.lease / 4) renew(job);
+      if (job.in_doubt || Time::clock::now() - job.renewed_at > flags_.lease / 4) renew(job);
       return false;
     }
     if (outcome->expired) throw Error(Exit::kRefused, "its lease could not be renewed in time");
@@ -132,6 +135,7 @@ class Worker {
     const Time sent = Time::clock::now();
     client_.call(&Stub::RenewRolloutLease, request);
     job.renewed_at = sent;
+    job.in_doubt = false;
     job.hook->extend(deadline_after(sent));
   }
 

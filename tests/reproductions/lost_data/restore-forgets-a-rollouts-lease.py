@@ -16,7 +16,8 @@ def main():
         patch = c.script("patch", f'cd {c.top}\n: > begun\nuntil [ -e fetched ]; do sleep 0.1; done\n{c.reboot} "$1"')
         if not CONTROL:
             c.run("cluster", "backup", backup)
-        worker = c.in_background("rollout", "start", "kernel", "host-0", "--lease-time", "1h", "--exec", patch + " $1")
+        flags = ("--parallel", 1, "--lease-time", "1h", "--exec", patch + " $1")
+        worker = c.in_background("rollout", "start", "kernel", "host-0", *flags)
         assert wait(lambda: os.path.exists(c.top + "/begun"), 60), worker.said()
         if CONTROL:
             c.run("cluster", "backup", backup)

@@ -1,5 +1,5 @@
 // Finds descendants by their parents in /proc, and knows that none is left when there is no child to wait for.
-#include "cli/rollouts/watchdog.h"
+#include "cli/watchdog.h"
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
