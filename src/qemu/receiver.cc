@@ -7,6 +7,11 @@
 #include "hypervisor/ipc/channel.h"
 
 namespace baton::qemu {
+namespace {
+
+constexpr Duration kLookAtPortsEvery = 20ms;
+
+}  // namespace
 
 Receiver::Receiver(Machine& machine, const hypervisor::SharedLayout& shared)
     : number_(stream_number(shared)), stream_(shared), machine_(machine) {
@@ -17,10 +22,12 @@ Receiver::Receiver(Machine& machine, const hypervisor::SharedLayout& shared)
 
 void Receiver::watch(hypervisor::Poller& poller) const {
   if (socket_) poller.watch(socket_.get(), stream_.offset() < landed_ ? POLLIN | POLLOUT : POLLIN);
+  if (!ports_forward_) poller.wake_by(Time::clock::now() + kLookAtPortsEvery);
   if (memory_digest_.under_way()) poller.wake_by(Time::clock::now());
 }
 
 std::optional<vm::Loading> Receiver::on_wake() {
+  if (!ports_forward_) ports_forward_ = std::ranges::all_of(machine_.nics(), &Nic::forwards);
   std::array<std::byte, 256> return_path{};
   if (socket_ && ::recv(socket_.get(), return_path.data(), return_path.size(), MSG_DONTWAIT) == 0) socket_ = {};
   // After a failure QEMU exits, and says why.
@@ -70,6 +77,9 @@ std::optional<peer::Seal> Receiver::digest() {
   if (stream_.offset() < landed_ || machine_.migration() != "completed") return std::nullopt;
   const std::optional<uint64_t> memory = memory_digest_.advance(machine_.memory());
   if (!memory) return std::nullopt;
+  if (!std::ranges::all_of(machine_.nics(), &Nic::forwards)) {
+    throw std::runtime_error("a bridge has stopped forwarding the guest's frames; check this host's network");
+  }
   for (Nic& nic : machine_.nics()) nic.prepare_to_announce();
   peer::Seal seal = stream_.seal(*memory);
   machine_.history().on_arrived(step_, seal.digest());

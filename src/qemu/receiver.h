@@ -18,6 +18,7 @@ class Receiver final : public handover::Receiver {
   // All of the VM has been sent, so its source may give it up.
   bool finished() const { return finished_; }
 
+  bool ready() const override { return ports_forward_; }
   void load(const vm::Load& load) override;
   void finish(const peer::Finish& finish) override;
   std::optional<peer::Seal> digest() override;
@@ -30,6 +31,7 @@ class Receiver final : public handover::Receiver {
   Descriptor socket_;
   uint64_t landed_ = 0;
   uint64_t step_ = 0;
+  bool ports_forward_ = false;
   bool finished_ = false;
   MemoryDigest memory_digest_;
 };

@@ -50,6 +50,7 @@ class WholeReceiver final : public handover::Receiver {
   WholeReceiver(handover::Receiver& machine, handover::Receiver& devices, uint32_t machines_stream)
       : machine_(machine), devices_(devices), machines_stream_(machines_stream) {}
 
+  bool ready() const override { return machine_.ready(); }
   void load(const vm::Load& load) override;
   void catch_up() override;
   void finish(const peer::Finish& finish) override;

@@ -166,7 +166,7 @@ def test_a_host_of_a_rollout_that_the_backup_lacks_stays_cordoned_until_an_opera
         restore(cluster, tmp_path / "backup")
         [cordon] = cordons_on(cluster, host)
         assert cordon["owner"] == "rollout:kernel" and "restored" in cordon["reason"]
-    assert [each["name"] for each in cluster.json("host", "list") if each["cordoned"]] == [host]
+    assert [each["spec"]["name"] for each in cluster.json("host", "list") if each["cordoned"]] == [host]
     cluster.run("host", "uncordon", host, "--owner", "rollout:kernel")
     cluster.restart(host)
     assert not cordons_on(cluster, host)

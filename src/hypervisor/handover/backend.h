@@ -67,6 +67,8 @@ class Receiver {
  public:
   virtual ~Receiver() = default;
 
+  // This host has set up all that the guest will need. Its source is told to begin only then.
+  virtual bool ready() const { return true; }
   virtual void load(const vm::Load& load) = 0;
   // A pause is near. Returns once it has done all that it can do beforehand.
   virtual void catch_up() {}

@@ -15,6 +15,12 @@ constexpr Duration kLongestExpectation = 500ms;
 
 Destination::Destination(const Backend& backend, Receiver& receiver, Outbox& outbox, uint64_t attempt)
     : backend_(backend), receiver_(receiver), outbox_(outbox), attempt_(attempt) {
+  tell_when_ready();
+}
+
+void Destination::tell_when_ready() {
+  if (told_ready_ || !receiver_.ready()) return;
+  told_ready_ = true;
   vm::Event event;
   event.mutable_receiving();
   outbox_.tell(attempt_, std::move(event));
@@ -55,6 +61,7 @@ void Destination::on_verify(const peer::Finish& finish) {
 }
 
 void Destination::on_time() {
+  tell_when_ready();
   if (backend_.now() >= pause_expected_until_) pause_expected_until_ = kNever;
   if (!finished_ || verified_) return;
   verified_ = receiver_.digest();

@@ -20,6 +20,7 @@ class Destination {
   bool in_pause() const { return pause_expected_until_ != kNever; }
 
  private:
+  void tell_when_ready();
   void on_run(const peer::Seal& seal);
   void on_catch_up();
   void on_verify(const peer::Finish& finish);
@@ -30,6 +31,7 @@ class Destination {
   const uint64_t attempt_;
 
   Time pause_expected_until_ = kNever;
+  bool told_ready_ = false;
   bool finished_ = false;
   std::optional<peer::Seal> verified_;
   bool granted_ = false;

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <linux/if_packet.h>
 #include <linux/if_tun.h>
+#include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <net/ethernet.h>
 #include <net/if.h>
@@ -13,6 +14,8 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <optional>
+#include <span>
 
 #include "base/system_error.h"
 
@@ -27,6 +30,39 @@ constexpr size_t kLargestFrame = 65 << 10;
 constexpr int kMostRecordedBytes = 4 << 20;
 // As many as a tap's queue holds.
 constexpr int kMostFramesAtOnce = 1000;
+// As in <linux/if_bridge.h>, which clashes with the C library's headers.
+constexpr uint8_t kPortDisabled = 0;
+constexpr uint8_t kPortForwarding = 3;
+// The kernel enables a new port within a second.
+constexpr Duration kLongestDisabled = 10s;
+
+// The contents of the netlink attribute of that type, if it is among these.
+std::span<const char> attribute_in(std::span<const char> attributes, uint16_t type) {
+  for (rtattr header{}; attributes.size() >= sizeof header;) {
+    std::memcpy(&header, attributes.data(), sizeof header);
+    if (header.rta_len < sizeof header || header.rta_len > attributes.size()) break;
+    if ((header.rta_type & NLA_TYPE_MASK) == type) return attributes.first(header.rta_len).subspan(sizeof header);
+    attributes = attributes.subspan(std::min<size_t>(RTA_ALIGN(header.rta_len), attributes.size()));
+  }
+  return {};
+}
+
+// Nothing if the kernel will not say. /sys may be another network namespace's.
+std::optional<uint8_t> state_of_port(int index) {
+  struct Head {
+    nlmsghdr message;
+    ifinfomsg link;
+  } head{{.nlmsg_len = sizeof(Head), .nlmsg_type = RTM_GETLINK, .nlmsg_flags = NLM_F_REQUEST}, {.ifi_index = index}};
+  const Descriptor socket{::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE)};
+  ::send(socket.get(), &head, sizeof head, 0);
+  std::array<char, 16 << 10> answer{};
+  const ssize_t length = ::recv(socket.get(), answer.data(), answer.size(), 0);
+  std::memcpy(&head, answer.data(), sizeof head);
+  if (std::cmp_less(length, sizeof head) || head.message.nlmsg_type != RTM_NEWLINK) return std::nullopt;
+  const auto kind = attribute_in(std::span(answer).first(length).subspan(sizeof head), IFLA_LINKINFO);
+  const auto state = attribute_in(attribute_in(kind, IFLA_INFO_SLAVE_DATA), IFLA_BRPORT_STATE);
+  return state.empty() ? kPortDisabled : state[0];
+}
 
 ifreq request_for(const std::string& name) {
   ifreq request{};
@@ -54,7 +90,8 @@ std::vector<uint8_t> announcement_of(const Mac& guest) {
 }  // namespace
 
 Nic::Nic(const std::string& bridge, const Mac& guest)
-    : guest_(guest),
+    : bridge_(bridge),
+      guest_(guest),
       tap_(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC)),
       bridge_index_(static_cast<int>(::if_nametoindex(bridge.c_str()))) {
   if (bridge_index_ == 0) throw std::runtime_error("there is no bridge " + bridge + " on this host; create it");
@@ -84,6 +121,14 @@ Nic::Nic(const std::string& bridge, const Mac& guest)
   control(SIOCGIFFLAGS, tap);
   tap.ifr_flags |= IFF_UP;
   control(SIOCSIFFLAGS, tap);
+}
+
+bool Nic::forwards() const {
+  const uint8_t state = state_of_port(tap_index_).value_or(kPortForwarding);
+  if (state == kPortDisabled && Time::clock::now() > made_at_ + kLongestDisabled) {
+    throw std::runtime_error("bridge " + bridge_ + " is down, or has lost the guest's tap; bring it up");
+  }
+  return state == kPortForwarding;
 }
 
 void Nic::prepare_to_announce() {

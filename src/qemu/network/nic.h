@@ -21,6 +21,9 @@ class Nic {
 
   int tap() const { return tap_.get(); }
 
+  // Whether the bridge passes the tap's frames. A new port does so after a moment, or with spanning tree after half a
+  // minute. Throws if it is not going to.
+  bool forwards() const;
   // On a destination, once QEMU has loaded the guest and set the tap up for it. This waits for the kernel's lock on all
   // network devices, so it must come before the grant, while the watchdog still covers the pause.
   void prepare_to_announce();
@@ -42,6 +45,8 @@ class Nic {
   void take_frames();
   void send_again(std::string& frame) const;
 
+  const std::string bridge_;
+  const Time made_at_ = Time::clock::now();
   const Mac guest_;
   Descriptor tap_;
   Mac tap_address_{};
