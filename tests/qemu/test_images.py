@@ -133,8 +133,11 @@ def run_agent_as(cluster, host, *words):
     cluster.start(host)
 
 
+NO_TRACE_OF_IT = pytest.mark.xfail(strict=True, reason="an old process keeps no trace of which kernel it has loaded")
+
+
 @needs_release("0ce8a3db")
-@pytest.mark.parametrize("name", ["db.raw", "shared.raw"])
+@pytest.mark.parametrize("name", ["db.raw", "shared.raw", pytest.param("kernel", marks=NO_TRACE_OF_IT)])
 def test_a_guest_of_the_last_release_moves_only_onto_its_own_disks(cluster, images, name):
     run_agent_as(cluster, "host-0", programs_of("0ce8a3db") / "baton-host")
     create(cluster, "db", *EVERY_KIND)
