@@ -51,7 +51,7 @@ which confirms nothing before then. A real one writes to its disk as soon as it 
 | The destination claims before it runs | It puts a synced write to the shared storage in every pause |
 | It runs with its disks held until it has claimed | QEMU has no such state, and the guest would still talk to its clients |
 | The source looks at the image's times | They are cached by NFS, and a write to a raw image need not change them |
-| **The source resumes only on a refusal that says that no grant arrived** | Chosen. It costs no time. A destination that dies in the round trip before the grant costs the guest a restart that it did not need |
+| **The source resumes only on a refusal that says that no grant arrived** | Chosen, and [replaced since](claiming-before-running.md). It costs no time. A destination that dies in the round trip before the grant costs the guest a restart that it did not need |
 
 **Two VMs, one image.** QEMU's locks lapse while a VM is stopped and between its two hosts. A check in the controller would need an index, and would
 not survive a restore. A link beside the image, made once, gives the image to a name, and the claims already give that name to one process.
@@ -75,7 +75,7 @@ who may run code there, and the probe costs each agent's start 0.15 s.
 
 At first only a live agent could say that no grant had come. A `kill` of the destination's agent in the handover then restarted a guest that had never
 run there, although the process knew better. It now says `never_ran` as it exits, and without an agent it waits, with its QEMU gone, to tell the next.
-A restart is left for the death of `baton-qemu` itself, or of its host, in that round trip.
+A restart is left for the death of `baton-qemu` itself, or of its host, in that round trip. [The claim now decides that too](claiming-before-running.md).
 
 ## Devices
 

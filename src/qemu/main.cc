@@ -1,4 +1,5 @@
 // baton-qemu: one real guest. Its agent starts it empty, and proto/baton/vm.proto says what it can be told.
+#include "base/log.h"
 #include "base/version.h"
 #include "hypervisor/ipc/run_folder.h"
 #include "hypervisor/ipc/spawn.h"
@@ -28,6 +29,7 @@ int main(int argc, char** argv) try {
   answer_version_flag("baton-qemu", argc, argv);
   if (argc == 2 && std::string_view(argv[1]) == "--check") return check();
   const hypervisor::VmArguments arguments = hypervisor::parse_vm_arguments(argc, argv);
+  log::start("baton-qemu", arguments.vm.value, "info");
   hypervisor::ignore_harmless_signals();
   hypervisor::RunFolder::note_own_pid(hypervisor::kLockFd);
   hypervisor::AgentLink agent;

@@ -61,6 +61,13 @@ void Sender::on_wake() {
   if (!socket_ && is_over(machine_.migration())) mode_ = Mode::kIdle;
 }
 
+// The attempt in which QEMU falls silent is tried again. If it is still silent then, the migration ends as for any
+// device.
+std::vector<uint32_t> Sender::hung() const {
+  if (stream_ || !machine_.hangs()) return {};
+  return {stream_number(shared_)};
+}
+
 std::string Sender::trouble() const {
   if (machine_.hangs()) return "QEMU has not answered for " + baton::to_string(hypervisor::kLongestSilenceOfQemu);
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";

@@ -26,7 +26,7 @@ class Sender final : public handover::Sender {
   bool busy() const override {
     return !machine_.monitor().idle() || read_ || name_check_ || mode_ == Mode::kParking || mode_ == Mode::kClosing;
   }
-  std::vector<uint32_t> hung() const override { return {}; }
+  std::vector<uint32_t> hung() const override;
   std::string trouble() const override;
   std::string remedy() const override { return images_.remedy; }
   vm::Devices take_statuses() override { return std::exchange(statuses_, {}); }

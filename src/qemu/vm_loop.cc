@@ -31,7 +31,7 @@ int VmLoop::run() {
     return 0;
   } catch (const std::exception& error) {
     agent_.tell(handover::failed_event(handover_.attempt(), error));
-    if (may_have_a_grant_coming()) tell_never_ran();
+    if (may_have_a_grant_coming() || dynamic_cast<const NeverRan*>(&error)) tell_never_ran();
     agent_.flush();
     return 1;
   }
@@ -97,17 +97,20 @@ bool VmLoop::serve_agent() {
     if (command.has_die()) std::raise(SIGKILL);
     // The answer waits for QEMU's; see starting().
     if (command.has_ping() && receiver_) machine_->monitor().post({.name = "query-status"});
+    if (command.has_stand_down() && sender_) machine_->stop_insisting();
     handover_.on_command(command);
   }
-  return !agent_.take_loss() || handover_.on_agent_lost();
+  if (!agent_.take_loss()) return true;
+  if (handover_.standing().arrived_by() != 0) machine_->stop_insisting();
+  return handover_.on_agent_lost();
 }
 
 // Its host may have claimed the guest already. Without this word the source could then not resume.
 void VmLoop::tell_never_ran() {
   vm::Event event;
-  event.set_attempt(handover_.attempt());
+  event.set_attempt(sender_ ? handover_.standing().arrived_by() : handover_.attempt());
   *event.mutable_never_ran() = handover_.standing();
-  event.mutable_never_ran()->set_arrived_by(handover_.attempt());
+  event.mutable_never_ran()->set_arrived_by(event.attempt());
   tell_until_killed(event);
 }
 

@@ -11,12 +11,16 @@ using Status = Result::Status;
 
 // A healthy network filesystem takes some tens of milliseconds for a claim.
 constexpr Duration kSlowAfter = 5s;
-// For kArrive. A small VM, which a second read would slow, has moved by then.
+// While it keeps checking. A small VM, which a second read would slow, has moved by then.
 constexpr Duration kReadAgainAfter = 1s;
 
+bool looks_alike(const Holder& one, const Holder& other) {
+  return one.vm_id() == other.vm_id() && one.lineage() == other.lineage() && one.epoch() == other.epoch() &&
+         one.arrived_by() == other.arrived_by();
+}
+
 bool is_same_copy(const Holder& one, const Holder& other) {
-  return one.host() == other.host() && one.vm_id() == other.vm_id() && one.lineage() == other.lineage() &&
-         one.epoch() == other.epoch() && one.arrived_by() == other.arrived_by();
+  return one.host() == other.host() && looks_alike(one, other);
 }
 
 bool is_same_holder(const Holder& one, const Holder& other) {
@@ -122,8 +126,8 @@ const Holder* Claimant::with_unread_end() const {
 bool Claimant::is_met() const {
   if (need_ == Need::kInquire) return current_ && !with_unread_end();
   if (!process_ || need_ == Need::kNothing) return true;
+  if (checking_ && !current_) return false;
   if (need_ == Need::kReceive) return announced_;
-  if (need_ == Need::kArrive) return current_;
   return need_ == Need::kShare ? shares_with(successor_) : holds_alone() || stale_;
 }
 
@@ -140,15 +144,21 @@ bool Claimant::has_ended(const Holder& holder) const {
          std::ranges::count(ended_, holder.token()) > 0;
 }
 
+void Claimant::keep_checking(bool on) {
+  // A destination has only just read the claim, if its VM is small.
+  if (!std::exchange(checking_, on) && on && !announced_) read_at_ = Time::min();
+}
+
 Time Claimant::advance(Time now, Need need, const Holder& successor) {
   if (need != need_ || !is_same_holder(successor, successor_)) {
     need_ = need;
     successor_ = successor;
     start_over();
+    if (need_ == Need::kShare) current_ = false;
   }
   read_at_ = std::min(read_at_, now);
-  const Time read_again = need_ == Need::kArrive ? read_at_ + kReadAgainAfter : kNever;
-  if (need_ == Need::kArrive) current_ = now < read_again;
+  const Time read_again = checking_ ? read_at_ + kReadAgainAfter : kNever;
+  if (now >= read_again) current_ = false;
   if (current_) list_own_ends();
   if (current_ && process_ && need_ == Need::kReceive) {
     registry_.sign(*process_);
@@ -159,7 +169,7 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
   if (!registry_.has_begun() || (idle && registered() && !awaits_registry())) {
     slow_at_ = kNever;
     obstacle_.Clear();
-    return read_again;
+    return now < read_again ? read_again : kNever;
   }
 
   slow_at_ = std::min(slow_at_, now + kSlowAfter);
@@ -183,8 +193,9 @@ void Claimant::take_step() {
 }
 
 void Claimant::read_newest() {
-  // Only a search from 0 shows that this host can write.
-  const uint64_t known = need_ == Need::kArrive ? 0 : number_;
+  // Only a search from 0 shows that this host can write; and that a claim which it has remembered for months is still
+  // there.
+  const uint64_t known = checking_ || need_ == Need::kShare ? 0 : number_;
   registry_.storage().read_newest(claims_folder(vm_), known, then([this, asked = question_](const Result& result) {
                                     if (asked == question_) on_newest(result);
                                   }));
@@ -247,13 +258,18 @@ const Holder* Claimant::unproven(bool named) const {
 
 // If not, it finds the copy stale or begins a call. An end is read only after the proof that it has come, since a host
 // writes how a process ended before it gives any other proof.
-bool Claimant::may_resume(bool named) {
+bool Claimant::may_resume() {
+  // Its host may have been renamed.
+  const auto is_this_copy = [this](const Holder& holder) { return looks_alike(holder, *process_); };
+  const bool named = std::ranges::any_of(newest_.holders(), is_this_copy);
   for (const Holder& other : newest_.holders()) {
-    if (is_process(other) || (named && other.claims_first())) continue;
+    if (is_this_copy(other) || (named && other.claims_first())) continue;
     const bool follows = other.lineage() == successor_.lineage() && other.epoch() >= successor_.epoch();
     if (need_ == Need::kResume && (named || !follows)) continue;
+    // A restore may have given the record another lineage since the handover.
+    const bool is_related = named || follows || other.lineage() == process_->lineage();
     const bool is_successor =
-        (named || follows) && other.epoch() == successor_.epoch() && other.arrived_by() == successor_.arrived_by();
+        is_related && other.epoch() == successor_.epoch() && other.arrived_by() == successor_.arrived_by();
     if (is_successor && !ends_read_.contains(other.token())) {
       read_end(other);
       return false;
@@ -271,7 +287,7 @@ void Claimant::try_to_claim() {
     return on_obstacle(storage_obstacle("the newest claim does not name the copy that has arrived"));
   }
   if (const Holder* holder = unproven(named)) return prove_ended(*holder);
-  if (resumes() && !may_resume(named)) return;
+  if (resumes() && !may_resume()) return;
 
   registry_.sign(*process_);
   *unconfirmed_.emplace().add_holders() = *process_;

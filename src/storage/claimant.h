@@ -26,8 +26,6 @@ class Claimant {
     kInquire,
     // To have seen that the storage answers, before it tells a source to name this process.
     kReceive,
-    // To keep seeing that, once the source has asked to pause. Precopy may have taken minutes.
-    kArrive,
     // To be named alone: before the process starts; while it runs and can give the VM to nobody; before it resumes.
     kStart,
     kRun,
@@ -49,6 +47,8 @@ class Claimant {
   void record_end(const claims::End& end);
   // The process has exited, or will never be launched. That may be an adopted one that never said what it was.
   void on_process_ended();
+  // While this is on, no need is met unless the storage has answered since, and within the last second or so.
+  void keep_checking(bool on);
   // Works toward `need`. Call after any event, and at the time that it returns. `successor` is the process that the VM
   // is about to be given to, for kShare, or was given to, for resuming.
   Time advance(Time now, Need need, const claims::Holder& successor);
@@ -61,7 +61,7 @@ class Claimant {
   bool shares_with(const claims::Holder& destination) const;
   // Null until kReceive is met.
   const claims::Holder* receiver() const { return announced_ ? &*process_ : nullptr; }
-  Need need() const { return need_; }
+  bool is_checking() const { return checking_; }
   bool has_heard_lately(Time now) const;
   // The copy cannot resume: its successor has ended, and ran the VM or may have.
   bool is_stale() const { return stale_; }
@@ -101,7 +101,7 @@ class Claimant {
   void read_end(const claims::Holder& holder);
   void try_to_claim();
   const claims::Holder* unproven(bool named) const;
-  bool may_resume(bool named);
+  bool may_resume();
   void prove_ended(const claims::Holder& holder);
   void write_claim();
   void on_obstacle(cluster::ClaimObstacle obstacle);
@@ -119,6 +119,7 @@ class Claimant {
   // A source has been told to name the process, and its claim may yet appear.
   bool announced_ = false;
   bool stale_ = false;
+  bool checking_ = false;
   // The process may be named by an earlier run's token; and one that was has ended, which the registry has to say.
   bool adopted_;
   bool dropped_ = false;

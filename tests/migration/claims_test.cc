@@ -53,6 +53,16 @@ TEST(ClaimedHandover, ANewVmTakesNoEpochWhileTheStorageHangsSoAnyAgentCanGiveItB
   EXPECT_THAT(host.recovered(5), ElementsAre("store START_FAILED"));
 }
 
+TEST(ClaimedHandover, ARestartWaitsUntilTheEndOfTheProcessCanBeWritten) {
+  Script host{"a", /*adopted=*/true};
+  host.vm("found { epoch: 5 }");
+  host.record_is("owner: 'a' epoch: 5");
+  host.storage().hung = true;
+  EXPECT_THAT(host.record_is("owner: 'a' epoch: 5 restart_epoch: 5"), IsEmpty());
+  EXPECT_THAT(host.wait(1s), IsEmpty());
+  EXPECT_THAT(storage_returns(host), ElementsAre("kill"));
+}
+
 TEST(ClaimedHandover, AnAdoptedVmWithNoClaimGetsOneBeforeItConfirmsAWrite) {
   Script host{"a", /*adopted=*/true};
   host.storage().hung = true;

@@ -96,6 +96,29 @@ TEST_F(RealGuest, QemuDiesWithItsWatchdogEvenWithNoAgent) {
   EXPECT_TRUE(source.start_agent().empty());
 }
 
+TEST_F(RealGuest, ADestinationThatNeverRanSaysSoToEveryAgent) {
+  begin().prepare();
+  for (int restart = 0; restart < 2; ++restart) {
+    destination.lose_agent();
+    destination.start_agent();
+    const vm::Standing standing = destination.await(Event::kNeverRan).never_ran();
+    EXPECT_EQ(standing.epoch(), 2);
+    EXPECT_EQ(standing.arrived_by(), 1);
+  }
+}
+
+TEST_F(RealGuest, AQemuThatHangsEndsOneAttemptAndThenCountsAsAHungDevice) {
+  begin();
+  ::kill(source.qemus_pid(), SIGSTOP);
+  world.run_until([&] { return source.vcpu_state() == 'T'; });
+  source.send(1, "query {}");
+  EXPECT_THAT(source.await(Event::kFailed).failed(), HasSubstr("QEMU has not answered"));
+  source.send(2, "begin_precopy {}");
+  while (source.await(Event::kHung).attempt() != 2) continue;
+  ::kill(source.qemus_pid(), SIGCONT);
+  EXPECT_TRUE(source.matches_reference(spec));
+}
+
 TEST_F(RealGuest, ThePowerButtonNeverCutsThePowerOfAQemuThatHangs) {
   source.start(spec);
   ::kill(source.qemus_pid(), SIGSTOP);

@@ -1,10 +1,12 @@
 """Real Linux guests, under QEMU, on a real cluster."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal
 import socket
+import subprocess
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -266,6 +268,25 @@ def test_a_connection_to_a_guest_outlasts_its_migrations(images):
         assert "bridge:br0" in cluster.run("migrate", "web", "--to", "host-0", status=4).stderr
         cluster.run("vm", "delete", "web")
         assert not [name for _, name in socket.if_nameindex() if name.startswith("baton")]
+
+
+def test_a_guests_address_moves_only_with_the_grant_and_it_may_then_reset_its_nic(images):
+    def port():
+        entries = json.loads(subprocess.check_output(["bridge", "-json", "fdb", "show", "br", "br0"]))
+        return next((entry["ifname"] for entry in entries if entry["mac"] == mac), None)
+
+    mac = "02:00:00:00:00:02"
+    with own_network("br0", "192.0.2.1/24"), Cluster("--images", images, "--bridge", "br0") as cluster:
+        guest = Guest(cluster, "web", "--nic", f"br0,mac={mac}", settings="address=192.0.2.2/24")
+        guest.stat()
+        sources_port = eventually(port, "the bridge to learn the guest's address")
+        give_test_points(cluster, "host-0")
+        with held(cluster, "web", "host-1", "host-0", "handover") as migration:
+            assert port() == sources_port
+        cluster.await_state("migration", migration, "COMPLETED")
+        assert port() not in (None, sources_port)
+        guest.type("poweroff -f")
+        cluster.await_state("vm", "web", "STOPPED")
 
 
 def test_a_guest_that_cannot_run_is_told_why_and_harms_no_other(start_cluster, images, disk):

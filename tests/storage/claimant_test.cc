@@ -149,6 +149,15 @@ TEST_F(ClaimantTest, AHostThatIsRenamedKeepsItsVm) {
   EXPECT_TRUE(renamed.try_to(Need::kRun));
 }
 
+TEST_F(ClaimantTest, AGuestThatWasGivenUpResumesUnderItsHostsNewName) {
+  claims::Holder receiver = accept();
+  receiver.set_claims_first(true);
+  a.try_to(Need::kShare, receiver);
+  b.lose_process();
+  Host renamed{files, {.name = "new", .adopted = {"db"}, .boot = "a"}, 1};
+  EXPECT_TRUE(renamed.try_to(Need::kResumeIfNeverRun, copy_of(2, /*lineage=*/2)));
+}
+
 TEST_F(ClaimantTest, AFenceOutlivesTheRecordOfIt) {
   Claimant other{a.storage.registry(), VmName{"web"}, /*adopted=*/false};
   Claimant successor{c.storage.registry(), VmName{"web"}, /*adopted=*/false};

@@ -216,7 +216,9 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
     const bool open = record_holds(source_->attempt());
     open ? source_->on_record(record().attempt(), view_.pause_held(), actions)
          : source_->on_record_closed(now, actions);
-    source_->on_claim(now, source_->wants_claim() && claim_.shares_with(successor()), claim_.obstacle().why());
+    const bool storage_works = !claim_.is_checking() || claim_.has_heard_lately(now);
+    source_->on_claim(now, source_->wants_claim() && claim_.shares_with(successor()) && storage_works,
+                      claim_.obstacle().why());
     due = source_->advance(now, flow, actions);
     if (source_->granted() && !open && owns()) source_->on_refused(now);
     if (source_->over() || (source_->granted() && !open)) end_attempt(actions);

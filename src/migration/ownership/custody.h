@@ -100,7 +100,7 @@ class Custody {
   Wish leave_unrecorded(Actions& actions);
   void take_off_list();
   Wish as_owner(Time now, Actions& actions);
-  void follow_power(Actions& actions);
+  void follow_power(Time now, Actions& actions);
   void follow_power_cut(Actions& actions);
   Wish release(Actions& actions);
   Wish report_start() const;
@@ -109,6 +109,8 @@ class Custody {
 
   Time advance_claim(Time now, Actions& actions);
   storage::Claimant::Need claim_needed() const;
+  bool needs_storage_soon() const;
+  bool restart_is_ordered() const;
   claims::Holder holder(uint64_t epoch, uint64_t arrived_by) const;
   claims::Holder successor() const;
   void recognize(const vm::Standing& standing);

@@ -9,6 +9,7 @@ namespace baton::migration {
 using Need = storage::Claimant::Need;
 
 Time Custody::advance_claim(Time now, Actions& actions) {
+  claim_.keep_checking(needs_storage_soon());
   const Need need = claim_needed();
   const bool has_successor = need == Need::kShare || need == Need::kResume || need == Need::kResumeIfNeverRun;
   const Time due = claim_.advance(now, need, has_successor ? successor() : claims::Holder{});
@@ -25,11 +26,8 @@ Time Custody::advance_claim(Time now, Actions& actions) {
 Need Custody::claim_needed() const {
   if (next_start_) return Need::kStart;
   if (wants_to_start_) return Need::kInquire;
-  if (process_ == Process::kIncoming) {
-    if (destination_ && destination_->takes_over()) return Need::kTakeOver;
-    const bool asked_to_pause = claim_.need() == Need::kArrive || (destination_ && destination_->turn_wish());
-    return asked_to_pause && claim_.receiver() ? Need::kArrive : Need::kReceive;
-  }
+  if (process_ == Process::kIncoming)
+    return destination_ && destination_->takes_over() ? Need::kTakeOver : Need::kReceive;
   if (process_ != Process::kHeld || !claim_.knows_process()) return Need::kNothing;
   if (given_up()) {
     if (!wants_to_resume_) return Need::kNothing;
@@ -40,6 +38,17 @@ Need Custody::claim_needed() const {
   }
   // Until the source is over, the process may have given up without the agent having heard.
   return source_ && source_->wants_claim() ? Need::kShare : Need::kRun;
+}
+
+// Precopy may have taken minutes, and the mount have failed since. A real guest's pause flushes its disks, and a VM
+// that is ended for a restart stays down until its end has been written.
+bool Custody::needs_storage_soon() const {
+  if (process_ == Process::kIncoming) {
+    return destination_ && !destination_->takes_over() && claim_.receiver() &&
+           (claim_.is_checking() || destination_->turn_wish());
+  }
+  if (!runs() || !claim_.knows_process()) return false;
+  return restart_is_ordered() || (source_ && source_->wants_claim() && hypervisor::is_real_guest(record().spec()));
 }
 
 // A VM that arrived while this host's mount had failed could confirm no write.

@@ -212,7 +212,7 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
     resume_once_claimed(now, actions);
     return std::nullopt;
   }
-  follow_power(actions);
+  follow_power(now, actions);
   if (process_ == Process::kDying) return std::nullopt;
   if (source_) return source_->wants_arm() ? Wish{change(Change::ARM, source_->attempt().value)} : std::nullopt;
   if (!record().has_attempt()) {
@@ -235,8 +235,12 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
   return std::nullopt;
 }
 
-void Custody::follow_power(Actions& actions) {
-  if (record().restart_epoch() != 0 && record().restart_epoch() == record().epoch())
+bool Custody::restart_is_ordered() const {
+  return owns() && record().restart_epoch() == standing_.epoch();
+}
+
+void Custody::follow_power(Time now, Actions& actions) {
+  if (restart_is_ordered() && claim_.is_checking() && claim_.has_heard_lately(now))
     kill("an operator restarted the VM", actions);
   if (record().power() != cluster::VmRecord::SHUT_DOWN) return;
   if (!std::exchange(asked_to_shut_down_, true)) actions.to_vm({}).mutable_shut_down();

@@ -18,7 +18,7 @@ constexpr uint32_t kLooksInASilence = 5;
 // So that a source cannot silence the others by asking for one turn after another.
 constexpr int kMostBudgetsOfQuiet = 8;
 // A source needs the same storage to resume, so a slow claim is waited for. By this time a dead source's link is down.
-constexpr Duration kGrantWaitsForClaim = 5s;
+constexpr Duration kGrantWaitsForStorage = 5s;
 
 }  // namespace
 
@@ -224,11 +224,14 @@ void Destination::on_grant(const peer::Seal& seal, Actions& actions) {
 }
 
 // If the source may have died, this copy may be the only one, and is kept for as long as the storage takes.
-Time Destination::await_claim(Time now, Actions& actions) {
-  if (stage_ != Stage::kClaiming || lost_source_) return kNever;
-  claim_due_ = std::min(claim_due_, now + kGrantWaitsForClaim);
-  if (now < claim_due_) return claim_due_;
-  if (!claim_obstacle_.empty()) drop_for_storage(claim_obstacle_, actions);
+Time Destination::watch_takeover(Time now, Actions& actions) {
+  if (!takes_over() || stage_ == Stage::kRunning || lost_source_) return kNever;
+  running_due_ = std::min(running_due_, now + kGrantWaitsForStorage);
+  if (now < running_due_) return running_due_;
+  if (stage_ == Stage::kClaiming && !claim_obstacle_.empty()) drop_for_storage(claim_obstacle_, actions);
+  // QEMU may be refusing to use the guest's disks. Only the process can tell that it has never run.
+  if (stage_ == Stage::kStarting && !std::exchange(told_to_stand_down_, true))
+    actions.to_vm(attempt_).mutable_stand_down();
   return kNever;
 }
 
@@ -329,8 +332,8 @@ Time Destination::advance(Time now, Actions& actions) {
   // A source that is alive has ended the attempt by then. This is for one that is not.
   const Time drop_at = interruption_ ? interruption_->since + longest_interruption(deadline_) : kNever;
   if (now >= drop_at) drop_for_lost_link(interruption_->why, actions);
-  const Time claim_due = await_claim(now, actions);
-  const Time next_look = std::min(watch_process(now, actions), claim_due);
+  const Time takeover_due = watch_takeover(now, actions);
+  const Time next_look = std::min(watch_process(now, actions), takeover_due);
   answer(actions);
   const Time next_in_line = wait_in_line(now, actions);
   if (turn_ && now >= turn_->held_until) tell_turn(now, actions);

@@ -122,7 +122,7 @@ class Destination {
   void on_loading(const vm::Loading& loading, Actions& actions);
   void on_verified(const peer::Seal& seal, Actions& actions);
   void on_grant(const peer::Seal& seal, Actions& actions);
-  Time await_claim(Time now, Actions& actions);
+  Time watch_takeover(Time now, Actions& actions);
   void ping(Actions& actions);
   void run(Actions& actions);
   void drop_unless_started(cluster::Ending ending, Actions& actions);
@@ -159,7 +159,8 @@ class Destination {
   Time next_look_{};
   uint32_t unanswered_pings_ = 0;
 
-  Time claim_due_ = kNever;
+  Time running_due_ = kNever;
+  bool told_to_stand_down_ = false;
   std::string claim_obstacle_;
   // Since the grant.
   bool lost_source_ = false;

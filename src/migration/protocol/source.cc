@@ -185,7 +185,7 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   // A queue that TCP flows keep grows by nearly half between one backing off and the next.
   const Duration growth = (met - flow_.distance) / 2;
   // Such a destination makes the same calls to the storage as this host just has.
-  const Duration claim = receiver_.claims_first() ? claim_took_ : Duration{};
+  const Duration claim = receiver_.claims_first() ? claim_took_.value_or(Duration{}) : Duration{};
   const Duration trip = known + growth + Situation::kWakeUps + claim;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
   const Duration starved = std::min(3 * stall(), limits_.pause_budget / 2);
@@ -341,10 +341,8 @@ void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions
 }
 
 void Source::on_claim(Time now, bool shared, const std::string& obstacle) {
-  if (wants_claim_ && !claimed_) {
-    claim_wanted_at_ = std::min(claim_wanted_at_, now);
-    claim_took_ = now - claim_wanted_at_;
-  }
+  if (wants_claim_) claim_wanted_at_ = std::min(claim_wanted_at_, now);
+  if (shared && !claim_took_) claim_took_ = now - claim_wanted_at_;
   claimed_ = shared;
   claim_obstacle_ = obstacle;
 }
@@ -378,6 +376,7 @@ void Source::end(cluster::Ending ending, Actions& actions) {
   // Once the VM has been told to give up, its answer decides.
   if (stage_ >= Stage::kGivingUp) return;
   if (stage_ >= Stage::kPausing) tally_.set_pauses_undone(tally_.pauses_undone() + 1);
+  if (pauses_undone() >= kMaxUndonePauses) ending.set_retry(false);
   stage_ = Stage::kRenouncing;
   demand_ = {};
   v1::Failure& failure = *ending.mutable_failure();

@@ -183,7 +183,7 @@ class Source {
   bool claimed_ = false;
   std::string claim_obstacle_;
   Time claim_wanted_at_ = kNever;
-  Duration claim_took_{};
+  std::optional<Duration> claim_took_;
   // The destination's process, as a claim names it.
   claims::Holder receiver_;
   // The link is down, or the destination or the record has said that the attempt is off.

@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "base/log.h"
 #include "base/scheduling.h"
 #include "base/system_error.h"
 #include "hypervisor/backends.h"
@@ -15,8 +16,8 @@ namespace baton::qemu {
 namespace {
 
 constexpr Duration kAskAgainAfter = 1ms;
-// A guest that has just arrived may be refused because its disks are still locked, or its storage is away. It is the
-// only copy, so QEMU is asked for ever, but less often, and the log says why.
+// A guest that has just arrived may be refused because its disks are still locked, or its storage is away. It may be
+// the only copy, so QEMU is asked until the agent says otherwise, but less often, and the log says why.
 constexpr Duration kLongRefusal = 1s;
 // A guest that is booting does not notice the button.
 constexpr Duration kPressAgainAfter = 3s;
@@ -37,11 +38,12 @@ nlohmann::json parameters() {
   constexpr uint64_t kUnlimitedBytesPerS = uint64_t{1} << 40;
   constexpr uint64_t kLeftAtEndOfPass = 64 << 10;
   // The agent paces the stream. QEMU begins a new pass once what is left would go within its downtime limit, so those
-  // two make that a fixed size. And it would announce the guest once it has loaded, which is before the grant.
+  // two make that a fixed size. It announces the guest once it has loaded, which is before the grant, so the links are
+  // down until then. With no rounds at all it would free a NIC's timer, and crash when the guest resets that NIC.
   return {{"max-bandwidth", kUnlimitedBytesPerS},
           {"downtime-limit", 1},
           {"avail-switchover-bandwidth", kLeftAtEndOfPass * 1000},
-          {"announce-rounds", 0}};
+          {"announce-rounds", 1}};
 }
 
 std::string threads_of(pid_t process) {
@@ -97,6 +99,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
   };
   monitor_.post({.name = "migrate-set-capabilities", .arguments = capabilities()});
   monitor_.post({.name = "migrate-set-parameters", .arguments = parameters()});
+  if (incoming) set_links(/*up=*/false);
   monitor_.post({.name = "query-cpus-fast", .on_return = on_vcpus});
 }
 
@@ -127,7 +130,7 @@ Time Machine::hangs_at() const {
 void Machine::on_wake(const hypervisor::Poller& poller) {
   for (Nic& nic : nics_) nic.on_wake(poller);
   console_.on_wake(poller);
-  if (poller.ready(process_.errors_fd())) std::fputs(process_.read_errors().c_str(), stderr);
+  if (poller.ready(process_.errors_fd())) log_errors();
   try {
     if (poller.ready(monitor_.fd())) monitor_.on_readable();
   } catch (const Monitor::Closed&) {
@@ -143,6 +146,17 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   if (running() && monitor_.idle() && Time::clock::now() >= press_power_button_at_) press_power_button();
 }
 
+void Machine::log_errors() {
+  constexpr size_t kLongestLine = 1024;
+  for (const char letter : process_.read_errors()) {
+    if (letter == '\n') {
+      log::info("qemu_said", {{"vm", arguments_.vm.value}, {"detail", std::exchange(error_line_, {})}});
+    } else if (error_line_.size() < kLongestLine) {
+      error_line_ += letter;
+    }
+  }
+}
+
 void Machine::run(const std::string& from) {
   if (!std::exchange(should_run_, true)) history_.on_asked_to_run(from);
   keep_running();
@@ -152,10 +166,18 @@ void Machine::start(const std::string& from) {
   for (const Nic& nic : nics_) {
     if (from == "migration") nic.announce();
   }
+  if (from == "migration") set_links(/*up=*/true);
   run(from);
   if (nics_.empty()) return;
   if (arguments_.features.contains(kKvm)) return have_guest_announce();
   guest_announces_at_ = Time::clock::now() + kEmulatorWarmsUpIn;
+}
+
+// The guest sees none of this, since the state of its NICs arrives after the first call.
+void Machine::set_links(bool up) {
+  for (size_t nic = 0; nic < nics_.size(); ++nic) {
+    monitor_.post({.name = "set_link", .arguments = {{"name", "nic" + std::to_string(nic)}, {"up", up}}});
+  }
 }
 
 // It does so on each of its VLANs. A restarted guest may have changed hosts too.
@@ -169,6 +191,7 @@ void Machine::keep_running() {
   continuing_ = true;
   const auto on_return = [this](const nlohmann::json&) {
     continuing_ = false;
+    has_run_ = true;
     continue_at_ = Time::clock::now() + kAskAgainAfter;
     refusing_since_ = kNever;
   };
@@ -185,7 +208,9 @@ void Machine::on_cont_refused(const std::string& why) {
   refusing_since_ = std::min(refusing_since_, now);
   const bool lasting = now - refusing_since_ >= kLongRefusal;
   continue_at_ = now + (lasting ? kLongRefusal : kAskAgainAfter);
-  if (lasting) std::fprintf(stderr, "QEMU will not run %s yet: %s\n", arguments_.vm.value.c_str(), why.c_str());
+  if (!lasting) return;
+  if (!has_run_ && !insists_) throw NeverRan("QEMU will not run the guest: " + why);
+  log::warning("qemu_will_not_run", {{"vm", arguments_.vm.value}, {"detail", why}});
 }
 
 void Machine::stop() {
@@ -210,7 +235,7 @@ void Machine::migrate(const std::string& command, const Descriptor& socket) {
   pass_began_ = Time::clock::now();
   // A refusal must end only the attempt.
   const auto on_error = [this](const std::string& why) {
-    std::fprintf(stderr, "QEMU will not migrate %s: %s\n", arguments_.vm.value.c_str(), why.c_str());
+    log::warning("qemu_will_not_migrate", {{"vm", arguments_.vm.value}, {"detail", why}});
     migration_ = "failed";
     monitor_.post({.name = "closefd", .arguments = {{"fdname", "stream"}}, .on_error = [](const std::string&) {}});
   };

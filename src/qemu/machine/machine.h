@@ -16,6 +16,10 @@ namespace baton::qemu {
 
 // QEMU has exited because its guest switched itself off.
 struct PoweredOff : std::exception {};
+// QEMU will not run a guest that has arrived, and is no longer asked to.
+struct NeverRan : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 // Throws if the spec is wrong, or asks for what this host does not offer.
 void check_spec(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments);
@@ -43,6 +47,8 @@ class Machine {
   void resume() { run("resume"); }
   // The same for its first run here, of which the network must be told. `from` is vm.Standing.from.
   void start(const std::string& from);
+  // From now on, a lasting refusal to run the guest for the first time throws NeverRan.
+  void stop_insisting() { insists_ = false; }
   void stop();
   bool should_run() const { return should_run_; }
   // It is known to run, with no command on its way that would stop it. QEMU says RESUME a moment before its
@@ -74,6 +80,8 @@ class Machine {
   void on_event(const std::string& name, const nlohmann::json& data);
   void keep_running();
   void on_cont_refused(const std::string& why);
+  void log_errors();
+  void set_links(bool up);
   void press_power_button();
   void have_guest_announce();
 
@@ -90,6 +98,8 @@ class Machine {
 
   bool should_run_ = false;
   bool running_ = false;
+  bool has_run_ = false;
+  bool insists_ = true;
   // That command is unanswered.
   bool stopping_ = false;
   bool continuing_ = false;
@@ -100,6 +110,8 @@ class Machine {
   Time guest_announces_at_ = kNever;
   bool powered_off_ = false;
   bool hurried_ = false;
+  // The line that QEMU is writing to its standard error.
+  std::string error_line_;
 
   std::string migration_;
   uint64_t passes_ = 0;

@@ -58,7 +58,11 @@ void DrivenHost::crash() {
 }
 
 void DrivenHost::await_exit() {
-  world_.run_until([this] { return !has_vm_; });
+  world_.run_until([this] {
+    // As an agent does, once the storage has that news.
+    if (take(vm::Event::kNeverRan)) hypervisor().kill(kVm);
+    return !has_vm_;
+  });
 }
 
 std::optional<vm::Event> DrivenHost::take(vm::Event::KindCase kind) {

@@ -1,0 +1,10 @@
+# A disk that could not be flushed had its guest paused again and again
+
+**How it showed.** Each attempt failed in its pause and was retried until the deadline. An independent test of the operator's tasks found
+it.
+
+**Cause.** The limit of eight undone pauses was checked only for those that the watchdog or the gate undid.
+
+**Fix.** Every end of an attempt checks it.
+
+**Test.** The script of this name.

@@ -1,0 +1,14 @@
+# A guest that had switched itself off was booted again
+
+**How it showed.** A guest powered off while the controllers were down, and its agent was restarted. An independent test of real guests
+found it. Another found that no restart was needed if the guest's last move had yet to be recorded.
+
+**Cause.** One agent's memory held the fact, for one epoch of the record.
+
+**Fix.** The end file on the storage says `powered_off`, and any host reads it before it asks to restart a real guest. A note in the run
+folder would have been lost with the host, and would not have reached the source.
+
+**Test.** The script of this name, `guest-that-switches-off-on-arrival-boots-again` and `SwitchedOffGuest.*`.
+
+**What is left.** If a guest powers off while its agent is down or has no storage, and `baton-qemu` or the host then dies, that still looks
+like a crash.
