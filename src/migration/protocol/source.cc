@@ -182,8 +182,9 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   const Duration met = std::max(flow_.round_trip, flow_.latest_trip - 2 * lateness());
   // What the destination's other sources may add comes on top of that.
   const Duration known = std::max(met + turn_.value().queue, flow_.own_queue);
-  // A queue that TCP flows keep grows by nearly half between one backing off and the next.
-  const Duration growth = (met - flow_.distance) / 2;
+  // A queue that TCP flows keep grows by nearly half between one backing off and the next. The grant does not meet one
+  // on the way back.
+  const Duration growth = (met - flow_.distance - flow_.return_queue) / 2;
   // Such a destination makes the same calls to the storage as this host just has.
   const Duration claim = receiver_.claims_first() ? claim_took_.value_or(Duration{}) : Duration{};
   const Duration trip = known + growth + Situation::kWakeUps + claim;
