@@ -61,5 +61,5 @@ read of the guest's memory with `--compare-memory`; and running out of memory.
 
 What else `Custody` remembers only saves a repeat, times a retry or fills in a report. An agent that loses it asks the process again, refuses the attempt, or counts afresh.
 
-One gap is the other way round. A process says who it is only once its guest runs or is meant to stand still. So if QEMU hangs in `cont` and the agent is then
+One gap is the other way round. A process says who it is only once its guest runs or is meant to stand still. So if QEMU hangs in its first `cont` and the agent is then
 restarted, no record reaches that process, not even `vm stop --force`, and an operator must kill it. Ending a process that has not been identified would be worse.

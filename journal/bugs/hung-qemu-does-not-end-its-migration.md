@@ -9,3 +9,6 @@ test of real guests found it.
 a hung device does. A first fix called that trouble worth retrying, and made 54 attempts in 100 s.
 
 **Test.** The script of this name, and `RealGuest.AQemuThatHangsEndsOneAttemptAndThenCountsAsAHungDevice`.
+
+**Elsewhere.** A source's events waited for its guest to resume, so a QEMU that hung in a pause was never reported, to that agent or the next. They now wait
+only until the same limit (`RealGuest.AQemuThatHangsInAPauseEndsTheAttemptAndIsStillFoundByTheNextAgent`).

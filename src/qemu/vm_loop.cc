@@ -204,7 +204,9 @@ void VmLoop::arrive(uint64_t /*attempt*/) {
 
 bool VmLoop::starting() const {
   if (receiver_) return !machine_->monitor().idle();
-  return machine_ && machine_->should_run() && !machine_->running();
+  // A QEMU that hangs as it resumes is like one that hangs a moment later. The agent must hear of that.
+  if (!machine_ || (machine_->has_run() && machine_->hangs())) return false;
+  return machine_->should_run() && !machine_->running();
 }
 
 }  // namespace baton::qemu

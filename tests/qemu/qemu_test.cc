@@ -119,6 +119,19 @@ TEST_F(RealGuest, AQemuThatHangsEndsOneAttemptAndThenCountsAsAHungDevice) {
   EXPECT_TRUE(source.matches_reference(spec));
 }
 
+TEST_F(RealGuest, AQemuThatHangsInAPauseEndsTheAttemptAndIsStillFoundByTheNextAgent) {
+  begin().pause();
+  ::kill(source.qemus_pid(), SIGSTOP);
+  world.run_until([&] { return source.vcpu_state() == 'T'; });
+  source.send(1, "renounce {}");
+  source.await(Event::kRenounced);
+  source.lose_agent();
+  source.start_agent();
+  EXPECT_EQ(source.await(Event::kFound).found().gave_up_to(), 0);
+  ::kill(source.qemus_pid(), SIGCONT);
+  EXPECT_TRUE(source.matches_reference(spec));
+}
+
 TEST_F(RealGuest, ThePowerButtonNeverCutsThePowerOfAQemuThatHangs) {
   source.start(spec);
   ::kill(source.qemus_pid(), SIGSTOP);

@@ -50,6 +50,7 @@ class Machine {
   // From now on, a lasting refusal to run the guest for the first time throws NeverRan.
   void stop_insisting() { insists_ = false; }
   void stop();
+  bool has_run() const { return has_run_; }
   bool should_run() const { return should_run_; }
   // It is known to run, with no command on its way that would stop it. QEMU says RESUME a moment before its
   // migration sees the guest as running, so `cont` must have been answered too.
