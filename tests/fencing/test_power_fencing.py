@@ -1,6 +1,7 @@
 """Real hosts behind fence_ipmilan and ipmi_sim."""
 
 import os
+import shutil
 import signal
 
 from support.cluster import SMALL, eventually
@@ -123,3 +124,21 @@ def test_no_fence_agent_outlives_its_controller(site):
     eventually(lambda: ["sleep", "600", ""] in cluster.processes("controller-0").values(), "the agent's child")
     cluster.kill("controller-0", signal.SIGKILL)
     eventually(lambda: not cluster.processes("controller-0"), "the agent to end", within_s=20)
+
+
+def test_ipmitool_has_no_secret_among_its_arguments(site, tmp_path):
+    cluster = site.cluster
+    spy = tmp_path / "ipmitool"
+    spy.write_text(f'#!/bin/sh\necho "$* [$IPMI_KGKEY]" >>{tmp_path}/calls\nexec {shutil.which("ipmitool")} "$@"\n')
+    spy.chmod(0o755)
+    cluster.restart("controller-0", environment={"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+    bmc = site.bmc("host-0")
+    site.give("host-0", bmc)
+    calls = (tmp_path / "calls").read_text()
+    assert "raw 0x06 0x37" in calls and "power status" in calls and "pa55" not in calls
+
+    # This BMC has no such key, so only the call matters.
+    (cluster.dir / "power/credentials/keyed").write_text(f"username=fence\nhexadecimal_kg={b'secret'.hex()}00\n")
+    cluster.run("fencing", "devices", "host-0", bmc.replace("=bmc", "=keyed") + " trusted", "--no-wait")
+    eventually(lambda: "power status [secret]" in (tmp_path / "calls").read_text(), "a call with the key")
+    assert b"secret".hex() not in (tmp_path / "calls").read_text()

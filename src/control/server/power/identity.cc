@@ -9,6 +9,7 @@
 
 #include "control/power/agent_flags.h"
 #include "control/power/agent_options.h"
+#include "control/server/power/ipmitool.h"
 
 namespace baton::control {
 namespace {
@@ -36,17 +37,19 @@ std::string output_of(const ToolResult& result, const AgentOptions& options) {
 }
 
 bool ipmi_names(const std::string& uuid, const AgentOptions& options) {
-  std::vector<std::string> command{"ipmitool", "-I", is_set(options, "lanplus") ? "lanplus" : "lan", "-E", "-R", "2"};
+  AgentOptions passed = options;
+  const std::vector<std::string> variables = hide_ipmi_secrets(passed);
+  std::vector<std::string> command{passed.at("ipmitool_path"), "-I", is_set(options, "lanplus") ? "lanplus" : "lan",
+                                   "-R", "2"};
   const std::pair<const char*, const char*> flags[] = {
       {"ip", "-H"},     {"ipport", "-p"},  {"target", "-t"},         {"username", "-U"},        {"auth", "-A"},
       {"cipher", "-C"}, {"privlvl", "-L"}, {"hexadecimal_kg", "-y"}, {"ipmitool_timeout", "-N"}};
   for (const auto& [key, flag] : flags) {
-    if (options.contains(key)) command.insert(command.end(), {flag, options.at(key)});
+    if (passed.contains(key)) command.insert(command.end(), {flag, passed.at(key)});
   }
   // Get System GUID.
   command.insert(command.end(), {"raw", "0x06", "0x37"});
-  std::string guid =
-      bytes_of(output_of(run_tool(command, "", {"IPMI_PASSWORD=" + value_of(options, "password")}), options));
+  std::string guid = bytes_of(output_of(run_tool(command, "", variables), options));
   // BMCs send it in any of three byte orders: RFC 4122's, IPMI's, and SMBIOS's.
   if (guid == uuid || std::equal(guid.rbegin(), guid.rend(), uuid.begin())) return true;
   for (const auto& [from, to] : {std::pair{0, 4}, {4, 6}, {6, 8}}) std::reverse(guid.begin() + from, guid.begin() + to);

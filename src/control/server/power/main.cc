@@ -19,6 +19,7 @@
 #include "control/power/agent_options.h"
 #include "control/server/power/answer.h"
 #include "control/server/power/identity.h"
+#include "control/server/power/ipmitool.h"
 
 namespace baton::control {
 namespace {
@@ -112,7 +113,7 @@ AgentOptions options_from(std::span<char*> arguments, const std::string& agent) 
   if (*arguments[kCredentials] != '\0') add_credentials(arguments[kCredentials], options);
   // The SNMP agents put secrets between single quotes in a command line, and escape nothing.
   const auto has_quote = [](const auto& option) { return absl::StrContains(option.second, "'"); };
-  if (agent != kIpmiAgent && agent != kRedfishAgent && std::ranges::any_of(options, has_quote))
+  if (!runs_ipmitool(agent) && agent != kRedfishAgent && std::ranges::any_of(options, has_quote))
     throw std::runtime_error("its credentials have a single quote, which this agent may not pass on safely");
   return options;
 }
@@ -127,11 +128,13 @@ AgentOptions options_from(std::span<char*> arguments, const std::string& agent) 
   // Without an action an agent reboots the host, and with any argument it ignores its input.
   const bool cuts = std::string_view(arguments[kAction]) == "off";
   std::string input = cuts ? "action=off\n" : "action=status\n";
-  for (const auto& [key, value] : options) {
+  AgentOptions passed = options;
+  const auto variables = runs_ipmitool(agent) ? hide_ipmi_secrets(passed) : std::vector<std::string>{};
+  for (const auto& [key, value] : passed) {
     const char* const quote = is_plain_value(value) ? "" : "\"";
     input.append(key).append("=").append(quote).append(value).append(quote).append("\n");
   }
-  const ToolResult result = run_tool({arguments[kAgent]}, input);
+  const ToolResult result = run_tool({arguments[kAgent]}, input, variables);
   if (result.status == 0) answer(cuts ? PowerAnswer::kOff : PowerAnswer::kOn);
   // A shell or Python that cannot run the agent exits with 2 as well.
   if (!cuts && result.status == 2 && absl::StrContains(result.output, "Status: OFF")) answer(PowerAnswer::kOff);
@@ -143,6 +146,7 @@ AgentOptions options_from(std::span<char*> arguments, const std::string& agent) 
 
 int main(int argc, char** argv) {
   using namespace baton::control;
+  become_ipmitool_if_asked({argv, static_cast<size_t>(argc)});
   baton::answer_version_flag("baton-power", argc, argv);
   if (argc < kFirstOption || ::getpgrp() != ::getpid()) {
     std::fputs("baton-power is a part of a controller, which baton-controller starts. See `baton fencing --help`.\n",
