@@ -23,7 +23,7 @@ A rollout's command may reboot a host, but it is the operator's own program, run
 | Evidence | Holds for | After a restart | After a restore | After a rename | After an upgrade |
 | --- | --- | --- | --- | --- | --- |
 | The devices are this host's | One machine and one generation, until the host is removed | Stored | Void until given again | The old name counts as alive | A record with no generation is dated by its revision. The planner erases the devices of hosts that were removed |
-| The check of a `trusted` device | One run | A new run is checked at once | Void | The new name has no devices | A check that names no run is made again |
+| The check of a `trusted` device | One run, and for a cut one day of silence | A new run is checked at once | Void | The new name has no devices | A check that names no run is made again |
 | The check of any other | One call, since the device names its machine each time | The same | Void | Two names share a UUID, so it is not used | The same |
 | A reading | 3 s from its start | Only in the planner's memory. Dropped with the run, the absence or the devices | Controllers start again | Not acted on | Controllers start again |
 | "The other silent hosts are off" | One cut | Read again once nothing else holds that cut back | The same | The same | The same |
@@ -69,7 +69,7 @@ Killing it would have meant finding it by its pid, and would leave no beat if on
 ## What cannot be known
 
 - **A lone host that has lost both controllers and storage** sends exactly what a hung host sends, which is nothing, and both read "on". Any rule that cuts the one cuts the other.
-  `--max-cuts 0` chooses the other side.
+  `--max-cuts 0` chooses the other side. Only a new channel could tell them apart, such as a watchdog that the host resets in its BMC. An outlet has none, and we built none.
 - **A crash or reset with a slow boot** gives no notice and never reads "off". Its guests have ended already, so the cut costs only the host.
   A dip of the power that ends before the first reading looks the same.
 - **An outlet that now feeds another machine** reads "on" whenever that machine does. Baton notices only if that machine is given the same outlet.

@@ -5,7 +5,8 @@ When it stalled it was fenced, and its VM had a process on two hosts. Found by a
 
 **Cause.** A removal only hid the host's devices. A check was a bare flag, renewed once a day, so cables that were moved in a repair had the same effect.
 
-**Fix.** A removal erases the devices. The check of a `trusted` device names its run, and each new run is checked at once. [The rule](../what-cuts-power.md) is that evidence expires.
+**Fix.** A removal erases the devices. The check of a `trusted` device names its run, and each new run is checked at once.
+After a day of silence it is sent no cut. [The rule](../what-cuts-power.md) is that evidence expires.
 
 **Test.** The script of this name, `test_a_removed_host_loses_its_devices_and_can_be_given_none` and `Evidence.AnOutletsCheckDoesNotOutlastTheRun`.
 

@@ -6,7 +6,6 @@
 namespace baton::control {
 namespace {
 
-constexpr Duration kCheckEvery = 24h;
 constexpr Duration kShortestRetry = 5s;
 constexpr Duration kLongestRetry = 10min;
 // A host that has just lost its power counts as up for a while. That must not cost it the device that shows it.

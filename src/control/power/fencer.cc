@@ -182,6 +182,15 @@ std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const Secon
     return PowerHold{v1::HostPower::POWER_UNKNOWN, "its power cannot be read; if you know that it is off, fence it. " +
                                                        suspect.reading.front().error};
   }
+  // No check is made while a host is silent, and its outlet may have gone to another machine.
+  if (context_.clock.since(suspect.host.record.reachability_changed_at()) > helpers_.table.wait() + kCheckEvery)
+    std::erase_if(answering, [](const MethodResult* result) { return is_trusted(result->method); });
+  if (answering.empty()) {
+    return PowerHold{
+        v1::HostPower::NO_USABLE_DEVICE,
+        "it has been silent for over a day, so its trusted devices may be another machine's by now; cut its "
+        "power yourself, and fence it"};
+  }
   if (auto hold = helpers_.brakes.on_cutting(suspect.host)) return hold;
   if (may_be_booting(suspect, opinion)) {
     return PowerHold{v1::HostPower::MAINTENANCE,

@@ -9,6 +9,7 @@
 
 namespace baton::control {
 
+inline constexpr Duration kCheckEvery = 24h;
 inline constexpr Duration kLongestBeatInterval = 10s;
 
 class PowerTable : private Fleet::Listener {

@@ -71,6 +71,21 @@ TEST(Evidence, AnOutletIsUsedAgainOnceTheNextRunHasHadItChecked) {
   EXPECT_TRUE(site.moves_within(0, 2 * Site::kWait));
 }
 
+TEST(Evidence, AfterADayOfSilenceOnlyADeviceThatNamesItsMachineIsSentACut) {
+  if (BATON_SANITIZED) GTEST_SKIP() << "a simulated day would take minutes";
+  Scenario scenario = fleet_of(3);
+  scenario.fleet.controllers = 1;
+  scenario.vms.resize(1);
+  Site site(scenario, "max_cuts: 0");
+  site.grid[site.world.hosts[0]].bmc = Mood::kSilent;
+  site.strike("crash");
+  site.world.run_for(24h + 1min);
+  ASSERT_TRUE(site.change(&Api::set_fencing, "policy { max_cuts: 1 }").ok());
+  expect_held(site, 0, v1::HostPower::NO_USABLE_DEVICE);
+  site.grid[site.world.hosts[0]].bmc = Mood::kSound;
+  EXPECT_TRUE(site.moves_within(0, 2 * Site::kWait));
+}
+
 TEST(Evidence, AReadingThatWaitedForASilentBmcIsRenewedBeforeTheFence) {
   for (const bool power_returns : {false, true}) {
     Site site(fleet_of(4));
