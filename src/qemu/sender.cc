@@ -3,6 +3,7 @@
 
 #include <sys/socket.h>
 
+#include "hypervisor/backends.h"
 #include "hypervisor/ipc/channel.h"
 #include "hypervisor/shape.h"
 
@@ -17,8 +18,6 @@ constexpr Duration kLongestRead = 3ms;
 constexpr Duration kCountEvery = 100ms;
 // About what the vCPUs and the emulated devices come to.
 constexpr Bytes kMachineState = 384_KiB;
-// Flushing its disks may take QEMU a while, but an attempt should not wait for one that hangs.
-constexpr Duration kLongestSilence = 20s;
 // QEMU's message MIG_RP_MSG_SHUT, by which a destination says that it has loaded everything. Baton checks that by the
 // digest instead, so QEMU is told here, and no return path crosses the network.
 constexpr std::array<uint8_t, 8> kLoaded{0, 1, 0, 4, 0, 0, 0, 0};
@@ -31,24 +30,28 @@ bool is_over(const std::string& status) {
 
 void Sender::watch(hypervisor::Poller& poller) const {
   const Time now = Time::clock::now();
+  if (name_check_) name_check_->watch(poller);
   if (mode_ == Mode::kParking) poller.wake_by(now + kLookWhileParking);
   const bool takes_all = mode_ == Mode::kSaving || mode_ == Mode::kClosing;
   if ((takes_all && socket_) || (read_ && may_receive())) poller.watch(socket_.get());
   if (read_ && stream_->offset() > read_->began_at) poller.wake_by(read_->answer_by);
   if (mode_ == Mode::kSaving && memory_digest_.under_way()) poller.wake_by(now);
-  if (const Time silent = machine_.monitor().silent_since(); stream_ && silent != kNever) {
-    poller.wake_by(silent + kLongestSilence);
-  }
+  // Only a QEMU that has been asked something can be found silent.
+  if (read_ && mode_ != Mode::kSaving && machine_.monitor().idle()) poller.wake_by(counted_at_ + kCountEvery);
 }
 
 void Sender::on_wake() {
+  if (std::optional<NameCheck::Result> result = name_check_ ? name_check_->take_result() : std::nullopt) {
+    images_ = *std::move(result);
+    name_check_.reset();
+  }
   if (mode_ == Mode::kParking && (machine_.is_parked() || !machine_.running())) mode_ = Mode::kPrecopy;
   if (mode_ == Mode::kSaving) {
     continue_switchover();
     receive_unasked();
   }
   if (read_) serve_read();
-  if (mode_ == Mode::kIdle && machine_.running()) {
+  if (!pausing_ && machine_.running()) {
     for (Nic& nic : machine_.nics()) nic.close_recorder();
   }
   if (mode_ != Mode::kClosing) return;
@@ -59,18 +62,19 @@ void Sender::on_wake() {
 }
 
 std::string Sender::trouble() const {
+  if (machine_.hangs()) return "QEMU has not answered for " + baton::to_string(hypervisor::kLongestSilenceOfQemu);
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
+  if (!images_.trouble.empty()) return images_.trouble;
   if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
   if (machine_.migration() == "failed") return "QEMU's migration failed: " + machine_.last_error();
-  if (machine_.monitor().silent_since() <= Time::clock::now() - kLongestSilence) {
-    return "QEMU has not answered for " + baton::to_string(kLongestSilence);
-  }
   // It was read during the pause, or the kernel would not say that it was not parked.
   const bool went_ahead = machine_.migration() == "pre-switchover" && machine_.should_run();
   return went_ahead ? "QEMU had begun its switchover, so the pause could be undone only by starting again" : "";
 }
 
 void Sender::start_streams() {
+  images_ = {};
+  name_check_.emplace(machine_.images());
   stream_.emplace(shared_);
   Descriptor far_end;
   std::tie(socket_, far_end) = hypervisor::socket_pair();
@@ -85,12 +89,20 @@ void Sender::start_streams() {
 }
 
 void Sender::close() {
+  name_check_.reset();
   read_.reset();
   if (mode_ != Mode::kIdle && mode_ != Mode::kClosing) {
     mode_ = Mode::kClosing;
     stream_.reset();
     machine_.monitor().post({.name = "migrate_cancel"});
   }
+  resume();
+}
+
+// Every way out of a pause comes through here, unless the guest leaves.
+void Sender::resume() {
+  pausing_ = false;
+  for (Nic& nic : machine_.nics()) nic.stop_recording();
   machine_.resume();
 }
 
@@ -122,6 +134,7 @@ void Sender::throttle(uint32_t percent) {
 
 void Sender::prepare_to_stop() {
   if (read_) answer_read();
+  pausing_ = true;
   for (Nic& nic : machine_.nics()) nic.open_recorder();
   if (!machine_.is_parked()) mode_ = Mode::kParking;
 }
@@ -222,6 +235,7 @@ std::optional<vm::Stopped> Sender::saved() {
   vm::QemuHandover handover;
   handover.set_accelerator(machine_.accelerator());
   handover.set_step(machine_.history().step());
+  *handover.mutable_images() = images_.identities;
   stopped.set_machine_state(handover.SerializeAsString());
   return stopped;
 }
