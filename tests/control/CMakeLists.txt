@@ -20,3 +20,5 @@ target_link_libraries(control_bench PRIVATE baton_control baton_memory_store)
 baton_test(turnstile_test SOURCES turnstile_test.cc USES baton_turnstile)
 baton_test(limits_test SOURCES agent_version_test.cc bounds_test.cc call_queue_test.cc core_thread_test.cc
            USES baton_control Boost::headers)
+baton_test(restored_records_test SOURCES restored_records_test.cc USES baton_control)
+target_compile_definitions(restored_records_test PRIVATE BATON_KEYS_HEADER="${PROJECT_SOURCE_DIR}/src/control/state/keys.h")

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "control/migrations/recovery.h"
 #include "migration/ownership/record.h"
 
 namespace baton::control {
@@ -16,10 +17,6 @@ constexpr Duration kWatchEvery = 1s;
 // As long as it takes a controller to be out of touch.
 constexpr Duration kLongestGap = 4s;
 
-bool should_run(const Vm& vm) {
-  return !vm.record.deleting() && !migration::is_powered_off(vm.record);
-}
-
 }  // namespace
 
 bool is_out_for_maintenance(const Host& host, const Fleet& fleet) {
@@ -32,7 +29,7 @@ bool holds_up_a_vm(const Host& host) {
   return std::ranges::any_of(host.vms, [&](const Vm* vm) {
     const cluster::Attempt& attempt = vm->record.attempt();
     const bool may_have_arrived = attempt.destination() == host.name && attempt.state() != cluster::Attempt::OPEN;
-    return should_run(*vm) && (vm->owner == &host || may_have_arrived);
+    return !vm->record.deleting() && !migration::is_powered_off(vm->record) && (vm->owner == &host || may_have_arrived);
   });
 }
 
@@ -106,26 +103,21 @@ std::optional<PowerHold> Brakes::on_cutting(const Host& host) const {
 }
 
 std::optional<PowerHold> Brakes::on_resuming_vms_of(const Host& host) const {
-  if (context_.awaits_majority() || helpers_.quorum.is_lost()) {
-    return PowerHold{v1::HostPower::VMS_COULD_NOT_RESUME,
-                     "too few voters are up for its VMs to start elsewhere; see `baton cluster show`"};
-  }
-  // Each takes its room for a moment, so that the next cannot count on the same.
-  std::vector<HoldId> taken;
-  std::optional<PowerHold> hold;
   for (const Vm* vm : host.vms) {
-    if (vm->owner != &host || !should_run(*vm)) continue;
-    // Its attempt has room already, which it gets one way or the other.
-    if (const Host* to = context_.fleet.host(vm->record.attempt().destination()); to && to->up()) continue;
-    const Host* next = helpers_.placement.choose(Wish::to_recover(*vm, context_.fleet)).host;
-    if (!next) {
-      hold = {v1::HostPower::VMS_COULD_NOT_RESUME, "the other hosts have no room for all its VMs; add or free some"};
-      break;
-    }
-    taken.push_back(helpers_.placement.hold("", *next, vm->resources, Bytes{}, nullptr));
+    const std::string why = should_run(vm->record) ? obstacle_to_new_owner(vm->record, context_, helpers_.quorum) : "";
+    if (!why.empty())
+      return PowerHold{v1::HostPower::VMS_COULD_NOT_RESUME, "its VMs could not start elsewhere: " + why};
   }
-  for (const HoldId& id : taken) helpers_.placement.release(id);
-  return hold;
+  // Hosts that read as off need no cut, so their VMs may well be placed first.
+  Names ahead = context_.fleet.fenced_hosts();
+  for (const std::string& name : context_.fleet.unreachable_hosts()) {
+    if (name != host.name && !unexplained_.contains(name)) ahead.insert(name);
+  }
+  RecoveryRehearsal rehearsal(context_, helpers_.placement);
+  rehearsal.place_vms_of(ahead);
+  if (rehearsal.place_vms_of({host.name})) return std::nullopt;
+  return PowerHold{v1::HostPower::VMS_COULD_NOT_RESUME,
+                   "the other hosts have no room for all its VMs; add or free some"};
 }
 
 }  // namespace baton::control

@@ -53,6 +53,132 @@ TEST(Restarts, NewVmsAndRolloutsLeaveTheReserveFreeAndRestartsUseIt) {
   EXPECT_TRUE(site.moves_within(0, 2 * Site::kWait));
 }
 
+TEST(Restarts, AHostIsNotCutForRoomThatAHostWhichIsOffWillTake) {
+  Site site(short_of_room());
+  site.strike("pause", 0);
+  site.world.run_for(8s);
+  site.grid.turn_off(site.world.hosts[1]);
+  EXPECT_TRUE(site.moves_within(1, 4 * Site::kWait));
+  EXPECT_THAT(site.grid.cuts_sent, testing::IsEmpty());
+}
+
+// In order of name, the large VM takes the one host that it fits. The planner places the urgent one first.
+TEST(Restarts, AHostIsCutOnlyIfItsVmsFitInThePlannersOrder) {
+  Scenario scenario = fleet_of(4);
+  scenario.vms.clear();
+  for (size_t host = 0; const Bytes memory : {8_MiB, 4_MiB, 2_MiB, 1_MiB}) scenario.fleet.hosts[host++].memory = memory;
+  scenario.add_vm(host_name(0), 4_MiB);
+  scenario.add_vm(host_name(0), 1_MiB).policy.set_priority(5);
+  for (const size_t host : {2, 3}) scenario.add_vm(host_name(host), 1_MiB);
+  Site site(scenario);
+  site.strike("pause", 0);
+  site.world.run_for(4 * Site::kWait);
+  if (site.grid.cuts_sent.empty()) {
+    EXPECT_EQ(site.hold_on(0), v1::HostPower::VMS_COULD_NOT_RESUME);
+  } else {
+    EXPECT_TRUE(site.has_moved(0) && site.has_moved(1));
+  }
+}
+
+TEST(Restarts, AHostIsNotCutForRoomOnACordonedDestination) {
+  Scenario scenario = short_of_room();
+  scenario.vms[0].spec.set_memory_bytes((1024_MiB).count());
+  Site site(scenario);
+  ASSERT_TRUE(site.change(&Api::start_migration, "vm: 'vm-0' settings { deadline_ms: 600000 }").ok());
+  site.world.run_for(2s);
+  site.strike("pause", 0);
+  site.world.run_for(6s);
+  ASSERT_TRUE(site.change(&Api::cordon_hosts, "selector { hosts: 'host-6' } reason: 'firmware'").ok());
+  site.world.run_for(4 * Site::kWait);
+  EXPECT_THAT(site.grid.cuts_sent, testing::IsEmpty());
+  EXPECT_EQ(site.hold_on(0), v1::HostPower::VMS_COULD_NOT_RESUME);
+}
+
+// No host is fenced while these run.
+struct Restarting : Site {
+  explicit Restarting(Scenario to_play) : Site(std::move(to_play), "wait_ms: 3600000") {
+    // To the checkers, a restart is a crash.
+    for (Host& host : world.hosts) world.faults.begin(host.name());
+  }
+
+  v1::Vm vm(size_t number) { return get(&Api::get_vm, vm_name(number).value); }
+  std::string request(size_t number, bool elsewhere) {
+    return fmt::format("name: '{}' etag: '{}' elsewhere: {}", vm_name(number).value, vm(number).etag(), elsewhere);
+  }
+  void expect_left_running(size_t number, bool elsewhere, const std::string& why) {
+    const uint64_t epoch = vm(number).epoch();
+    const absl::Status status = change(&Api::restart_vm, request(number, elsewhere));
+    EXPECT_TRUE(absl::IsFailedPrecondition(status)) << status;
+    EXPECT_THAT(std::string(status.message()), testing::HasSubstr(why));
+    world.run_for(5s);
+    EXPECT_EQ(vm(number).epoch(), epoch);
+    EXPECT_EQ(checkers.copies.running_on(vm_name(number)), HostName{host_name(number)});
+  }
+};
+
+TEST(RestartVm, ItIsRefusedIfTheOwnersMountHasJustHung) {
+  Restarting site(fleet_of(4, 4));
+  for (size_t host = 0; host < 4; ++host) {
+    site.strike("hang_mount", host);
+    site.expect_left_running(host, /*elsewhere=*/false, "shared storage");
+  }
+}
+
+TEST(RestartVm, ItPassesOverDestinationsWhoseMountsHang) {
+  Restarting site(fleet_of(7, 7));
+  for (const size_t host : {0, 4, 5}) site.strike("hang_mount", host);
+  for (const char* host : {"host-1", "host-2"})
+    ASSERT_TRUE(site.change(&Api::cordon_hosts, fmt::format("selector {{ hosts: '{}' }} reason: 'r'", host)).ok());
+  const absl::Status status = site.change(&Api::restart_vm, site.request(3, /*elsewhere=*/true));
+  ASSERT_TRUE(status.ok()) << status;
+  EXPECT_TRUE(site.moves_within(3, 3s));
+  EXPECT_EQ(site.vm(3).host(), "host-6");
+}
+
+TEST(RestartVm, ItIsRefusedIfTheOnlyDestinationsMountHangs) {
+  Restarting site(short_of_room());
+  site.strike("hang_mount", 6);
+  site.expect_left_running(0, /*elsewhere=*/true, "host-6");
+}
+
+TEST(RestartVm, ElsewhereIsRefusedFromTheMomentThatTheVotersAreLost) {
+  Restarting site(fleet_of(4));
+  site.world.run_for(20s);
+  for (const size_t voter : {0, 1}) site.strike("pause_agent", voter);
+  site.expect_left_running(3, /*elsewhere=*/true, "too few voters");
+  EXPECT_TRUE(site.change(&Api::restart_vm, site.request(3, /*elsewhere=*/false)).ok());
+}
+
+TEST(RestartVm, OfTwoCallsToTwoControllersForOneSlotOneIsRefused) {
+  Restarting site(short_of_room());
+  ASSERT_TRUE(site.change(&Api::cordon_hosts, "selector { hosts: ['host-0', 'host-1'] } reason: 'r'").ok());
+  const std::array before{site.vm(0), site.vm(1)};
+  const std::array requests{site.request(0, /*elsewhere=*/true), site.request(1, /*elsewhere=*/true)};
+  std::map<size_t, bool> accepted;
+  for (const size_t each : {0, 1}) {
+    site.world.controllers[each].run()->core().api().restart_vm(
+        control::Caller{"operator:site"}, parse<v1::RestartVmRequest>(requests[each]),
+        [&accepted, each](const auto& answer) { accepted[each] = answer.ok(); });
+  }
+  site.world.run_for(10s);
+  ASSERT_NE(accepted.at(0), accepted.at(1));
+  for (const size_t each : {0, 1}) {
+    EXPECT_EQ(site.has_moved(each), accepted[each]);
+    EXPECT_EQ(site.vm(each).epoch() != before[each].epoch(), accepted[each]);
+    EXPECT_FALSE(site.get(&Api::get_host, host_name(each)).avoided());
+  }
+}
+
+TEST(RestartVm, TheHostThatAVmLeavesIsNotHeldToHaveFailed) {
+  Restarting site(fleet_of(3));
+  for (int turn = 0; turn < 4; ++turn) {
+    const std::string host = site.vm(0).host();
+    ASSERT_TRUE(site.change(&Api::restart_vm, site.request(0, /*elsewhere=*/true)).ok());
+    site.world.run_for(2s);
+    EXPECT_NE(site.vm(0).host(), host);
+  }
+}
+
 absl::StatusOr<v1::ListEventsResponse> list(World& world, Controller& controller, const std::string& request) {
   return await<v1::ListEventsResponse>(world, [&](auto reply) {
     controller.run()->core().api().list_events(parse<v1::ListEventsRequest>(request), reply);
