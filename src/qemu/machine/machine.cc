@@ -8,6 +8,7 @@
 
 #include "base/scheduling.h"
 #include "base/system_error.h"
+#include "hypervisor/backends.h"
 #include "qemu/machine/command_line.h"
 
 namespace baton::qemu {
@@ -82,6 +83,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
       console_(arguments.run_dir / arguments.vm.value),
       nics_(nics_for(arguments.vm, spec_.qemu())),
       memory_(memory_for(spec_)),
+      images_(arguments.image_dir, arguments.vm, spec_.qemu(), incoming),
       process_(command_line(device_port, incoming)),
       monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)) {
   const auto on_vcpus = [this](const nlohmann::json& vcpus) {
@@ -90,6 +92,8 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
     throttle_.set_threads({threads.begin(), threads.end()});
     // They have inherited the agent's short turns.
     for (const pid_t thread : threads) set_haste(Haste::kNone, thread);
+    // QEMU answers only once it has built the whole machine.
+    images_.take();
   };
   monitor_.post({.name = "migrate-set-capabilities", .arguments = capabilities()});
   monitor_.post({.name = "migrate-set-parameters", .arguments = parameters()});
@@ -98,6 +102,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
 
 CommandLine Machine::command_line(int device_port, bool incoming) const {
   Attachments attachments{.console = console_.far_end(), .device_port = device_port, .memory = memory_.get()};
+  attachments.images = *images_.files();
   for (const Nic& nic : nics_) attachments.taps.push_back(nic.tap());
   return qemu::command_line(spec_, arguments_, attachments, incoming);
 }
@@ -108,9 +113,15 @@ void Machine::watch(hypervisor::Poller& poller) const {
   console_.watch(poller);
   throttle_.watch(poller);
   for (const Nic& nic : nics_) nic.watch(poller);
-  if (should_run_ && !running() && !continuing_) poller.wake_by(std::max(continue_at_, Time::clock::now()));
+  if (should_run_ && images_.taken() && !running() && !continuing_)
+    poller.wake_by(std::max(continue_at_, Time::clock::now()));
   poller.wake_by(guest_announces_at_);
-  if (running()) poller.wake_by(press_power_button_at_);
+  if (!hangs()) poller.wake_by(hangs_at());
+  if (running() && monitor_.idle()) poller.wake_by(press_power_button_at_);
+}
+
+Time Machine::hangs_at() const {
+  return monitor_.idle() ? kNever : monitor_.silent_since() + hypervisor::kLongestSilenceOfQemu;
 }
 
 void Machine::on_wake(const hypervisor::Poller& poller) {
@@ -128,7 +139,8 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   throttle_.on_wake(running());
   keep_running();
   if (Time::clock::now() >= guest_announces_at_) have_guest_announce();
-  if (running() && Time::clock::now() >= press_power_button_at_) press_power_button();
+  // Presses must not pile up while QEMU hangs, since the monitor has room for only a few commands.
+  if (running() && monitor_.idle() && Time::clock::now() >= press_power_button_at_) press_power_button();
 }
 
 void Machine::run(const std::string& from) {
@@ -153,7 +165,7 @@ void Machine::have_guest_announce() {
 }
 
 void Machine::keep_running() {
-  if (!should_run_ || running() || continuing_ || Time::clock::now() < continue_at_) return;
+  if (!should_run_ || !images_.taken() || running() || continuing_ || Time::clock::now() < continue_at_) return;
   continuing_ = true;
   const auto on_return = [this](const nlohmann::json&) {
     continuing_ = false;
@@ -202,7 +214,8 @@ void Machine::migrate(const std::string& command, const Descriptor& socket) {
     migration_ = "failed";
     monitor_.post({.name = "closefd", .arguments = {{"fdname", "stream"}}, .on_error = [](const std::string&) {}});
   };
-  monitor_.post({.name = "getfd", .arguments = {{"fdname", "stream"}}, .descriptor = socket.get()});
+  monitor_.post(
+      {.name = "getfd", .arguments = {{"fdname", "stream"}}, .on_error = on_error, .descriptor = socket.get()});
   monitor_.post({.name = command, .arguments = {{"uri", "fd:stream"}}, .on_error = on_error});
 }
 

@@ -5,6 +5,7 @@
 #include "hypervisor/ipc/poller.h"
 #include "hypervisor/ipc/vm_arguments.h"
 #include "qemu/machine/console.h"
+#include "qemu/machine/images.h"
 #include "qemu/machine/launch.h"
 #include "qemu/machine/monitor.h"
 #include "qemu/machine/run_history.h"
@@ -28,6 +29,7 @@ class Machine {
   const char* accelerator() const { return arguments_.features.contains(kKvm) ? kKvm : kEmulation; }
   // The file of the guest's memory. Only with compare_memory.
   const Descriptor& memory() const { return memory_; }
+  const Images& images() const { return images_; }
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }
   std::vector<Nic>& nics() { return nics_; }
@@ -46,6 +48,8 @@ class Machine {
   // It is known to run, with no command on its way that would stop it. QEMU says RESUME a moment before its
   // migration sees the guest as running, so `cont` must have been answered too.
   bool running() const { return running_ && !stopping_ && !continuing_; }
+  // It has owed an answer for kLongestSilenceOfQemu. That ends an attempt, but never the guest.
+  bool hangs() const { return Time::clock::now() >= hangs_at(); }
   void shut_down() { press_power_button_at_ = Time::clock::now(); }
 
   // `command` is migrate or migrate-incoming, and QEMU gets a copy of the socket for it.
@@ -65,6 +69,7 @@ class Machine {
 
  private:
   CommandLine command_line(int device_port, bool incoming) const;
+  Time hangs_at() const;
   void run(const std::string& from);
   void on_event(const std::string& name, const nlohmann::json& data);
   void keep_running();
@@ -78,6 +83,7 @@ class Machine {
   Console console_;
   std::vector<Nic> nics_;
   Descriptor memory_;
+  Images images_;
   Process process_;
   Monitor monitor_;
   Throttle throttle_;

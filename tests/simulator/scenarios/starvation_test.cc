@@ -226,8 +226,26 @@ TEST(Starvation, AVmIsNotHeldUpByManyShortSpellsOfQuiet) {
     EXPECT_LT(move_beside_short_pauses(/*their_budget=*/2s, seed), 6s);
     beside_tight_pauses = std::max(beside_tight_pauses, move_beside_short_pauses(/*their_budget=*/300ms, seed));
   }
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_tight_pauses, 6s), "beside_tight_pauses");
+  EXPECT_LT(beside_tight_pauses, 6s);
+}
+
+TEST(Quiet, ASourceThatConnectsDuringATightPauseWaitsForItsEnd) {
+  Scenario scenario =
+      with_vms({"memory_bytes: 50000 devices { count: 1 model: 'a1' stop_ms: 700 }", "memory_bytes: 200000"});
+  scenario.vms[1].first_host = host_name(2);
+  scenario.settings.set_pause_budget_ms(1000);
+  Stage stage(scenario, /*seed=*/1);
+  const auto runs_on = [&](size_t vm, size_t host) {
+    const model::Process* process = stage.world.hosts[host].vms().find(vm_name(vm));
+    return process && process->state() == model::Process::State::kRunning;
+  };
+  stage.people.migrate(vm_name(0), host_name(1));
+  stage.world.run_until([&] { return !runs_on(0, 0); }, 5s);
+  stage.people.migrate(vm_name(1), host_name(1));
+  stage.world.run_until([&] { return runs_on(0, 1) || !runs_on(1, 2); }, 5s);
+  EXPECT_TRUE(runs_on(1, 2));
+  stage.run_until_migrations_finish(5s);
+  stage.expect_completed(2);
 }
 
 void cap_the_source(Stage& stage) {
@@ -305,12 +323,11 @@ TEST(Starvation, AVmUnderARacksCapIsNotHeldUpByOtherHostsSmallVms) {
   EXPECT_LT(move_under_a_racks_cap(std::vector(8, resends)), kAllowed);
   EXPECT_LT(move_under_a_racks_cap(std::vector(4, sends_nothing)), kAllowed);
   const Duration beside_resends = move_under_a_racks_cap(std::vector(12, resends));
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_resends, kAllowed), "beside_resends");
+  EXPECT_LT(beside_resends, kAllowed);
 }
 
 // The guest rewrites a hot set that the link carries in 40 ms, and nothing else migrates.
-Duration longest_move_of_a_busy_guest(bool queue_on_the_way_back) {
+Duration longest_move_of_a_busy_guest(bool queue_on_the_way_back, int seeds = 60) {
   Scenario scenario =
       with_vms({"memory_bytes: 1160000 behaviour { zero_fraction: 0.5 hot_fraction: 0.2 dirty_bytes_per_s: 1.4e6 }"});
   if (queue_on_the_way_back) scenario = beside_a_tenant(scenario, 2, 0);
@@ -322,9 +339,9 @@ Duration longest_move_of_a_busy_guest(bool queue_on_the_way_back) {
   scenario.settings.set_deadline_ms(15'000);
   scenario.settings.set_pause_budget_ms(150);
   Duration longest{};
-  for (int seed = 1; seed <= 60; ++seed) {
+  for (int seed = 1; seed <= seeds && longest < 16s; ++seed) {
     Stage stage(scenario, seed);
-    stage.world.run_for(seed * 170ms);
+    stage.world.run_for(((seed - 1) % 60 + 1) * 170ms);
     const Time began = stage.world.now();
     stage.people.migrate(vm_name(0), host_name(1));
     stage.world.run_until([&] { return stage.world.records.vms.at(vm_name(0).value).owner() == host_name(1); }, 16s);
@@ -338,6 +355,12 @@ TEST(Starvation, ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause) {
   EXPECT_LT(longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/false), 1s);
   const Duration beside_a_queue = longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/true);
   EXPECT_LT(beside_a_queue, 6s);
+}
+
+// Expected to fail: about one such move in 150 is refused, which is among the README's known issues.
+TEST(Starvation, SuchAGuestIsNeverRefused) {
+  const Duration longest = longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/true, /*seeds=*/3000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 6s), "longest");
 }
 
 // Their pauses fit only just after the tenant has backed off.
