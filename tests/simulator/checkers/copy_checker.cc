@@ -1,6 +1,8 @@
 // Follows every copy of every VM, and the inputs that each holds.
 #include "tests/simulator/checkers/copy_checker.h"
 
+#include "migration/ownership/record.h"
+
 namespace baton::simulator {
 
 void CopyChecker::on_run(const Place& place, const model::Snapshot& state, std::string_view from) {
@@ -36,6 +38,7 @@ void CopyChecker::on_exit(const Place& place, bool by_fault) {
   if (!gone || by_fault || gone.mapped().overtaken) return;
   const auto record = world_.records.vms.find(place.vm.value);
   if (record == world_.records.vms.end() || record->second.deleting()) return;
+  if (migration::is_to_restart(record->second) && place.host.is(record->second.owner())) return;
   world_.log.violate("promise 2", "{} ended the newest copy of {}", place.host.value, place.vm.value);
 }
 

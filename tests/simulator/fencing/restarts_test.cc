@@ -96,13 +96,11 @@ TEST(Restarts, AHostIsNotCutForRoomOnACordonedDestination) {
 
 // No host is fenced while these run.
 struct Restarting : Site {
-  explicit Restarting(Scenario to_play) : Site(std::move(to_play), "wait_ms: 3600000") {
-    // To the checkers, a restart is a crash.
-    for (Host& host : world.hosts) world.faults.begin(host.name());
-  }
+  explicit Restarting(Scenario to_play) : Site(std::move(to_play), "wait_ms: 3600000") {}
 
   v1::Vm vm(size_t number) { return get(&Api::get_vm, vm_name(number).value); }
   std::string request(size_t number, bool elsewhere) {
+    checkers.survival.allow_to_end({.host = HostName{vm(number).host()}, .vm = vm_name(number)});
     return fmt::format("name: '{}' etag: '{}' elsewhere: {}", vm_name(number).value, vm(number).etag(), elsewhere);
   }
   void expect_left_running(size_t number, bool elsewhere, const std::string& why) {
