@@ -7,6 +7,13 @@ and the older ones that some entries point to are in `git show 95ba386a:docs/res
 [bugs/](bugs/) has a file for each bug that was found once Baton was feature-complete: how it showed, its cause, its fix, its test, and
 what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, and [reviews/](reviews/) has the attempts to break the fixes.
 
+**What can harm a guest**
+
+- [what-ends-a-guests-process](what-ends-a-guests-process.md), [what-orders-a-vms-end](what-orders-a-vms-end.md), [what-cuts-power](what-cuts-power.md) and
+  [what-opens-a-disk](what-opens-a-disk.md): every such place, and why its evidence cannot be stale
+- [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
+- [what-was-taken-from-the-refused-work](what-was-taken-from-the-refused-work.md): fixes without the features that they came with
+
 **The drain**
 
 - [baseline](baseline.md): the commit that later ones are measured against
