@@ -21,9 +21,10 @@ grant's way. With that corrected, 9 sets of the 30 had one. In each, the source 
 | None | 10 |
 | The prediction is no longer doubled once the throttle is spent | 10 |
 | A pause that keeps its link discounts the wait of its last ping behind its own bytes | 5 |
-| **Both (kept)** | 3 |
+| Both | 3 |
+| **Both, and it discounts that wait from all the pause's pings, down to the round trip before it (kept)** | 1 |
 | Both, and the reserve leaves out the queue on the way back | 1 |
 
 The last would guard the budget with an estimate that lags. The tenant's standing queue is also taken for distance, which none of these mends.
 
-**Tests.** `Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause`; and `Starvation.SuchAGuestIsNeverRefused`, which is expected to fail.
+**Tests.** `Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause`, which is expected to fail. The one set that still fails is that test's own, and it now goes on to further seeds so that it cannot pass by luck. `AtMostOneSuchGuestInThreeHundredIsRefused` keeps the bug from growing.

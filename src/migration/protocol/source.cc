@@ -178,9 +178,10 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   vm::GiveUp& give_up = *actions.to_vm(attempt_).mutable_give_up();
   *give_up.mutable_seal() = seal;
   // Other attempts took the link back when this one's last bytes left, so the grant may meet a queue that no ping has.
-  // One round trip may be mostly the two hosts' lateness, which is allowed for below. If this pause still keeps
-  // the link, that ping waited only behind its own bytes, which have landed.
-  const Duration met = std::max(flow_.round_trip, flow_.latest_trip - 2 * lateness() - demand_.pause_transfer);
+  // One round trip may be mostly the two hosts' lateness, which is allowed for below.
+  const Duration measured = std::max(flow_.round_trip, flow_.latest_trip - 2 * lateness());
+  // If this pause still keeps the link, those pings waited behind its own bytes, which have landed.
+  const Duration met = std::max(measured - demand_.pause_transfer, std::min(trip_before_pause_, measured));
   // What the destination's other sources may add comes on top of that.
   const Duration known = std::max(met + turn_.value().queue, flow_.own_queue);
   // A queue that TCP flows keep grows by nearly half between one backing off and the next. The grant does not meet one

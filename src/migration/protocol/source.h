@@ -212,6 +212,7 @@ class Source {
   // When a pause was first postponed because a host was running late.
   std::optional<Time> postponed_at_;
   Time paused_at_{};
+  Duration trip_before_pause_{};
   // The latest pause has yet to be counted as lost to the guest.
   bool pause_uncounted_ = false;
   // How much sooner than usual the watchdog is to end this pause.

@@ -277,6 +277,7 @@ void Source::pause(const Situation& situation, Actions& actions) {
   demand_.pause_size = situation.left();
   demand_.stop_time = devices_.stop_time();
   demand_.keeps_link = grant_needs_quiet(situation);
+  trip_before_pause_ = flow_.round_trip;
   // A longer pause is mostly a wait for its devices.
   demand_.clear_path_until = situation.now + 2 * host_.tick;
   margin_ = margin_for_a_stall(situation);

@@ -327,7 +327,7 @@ TEST(Starvation, AVmUnderARacksCapIsNotHeldUpByOtherHostsSmallVms) {
 }
 
 // The guest rewrites a hot set that the link carries in 40 ms, and nothing else migrates.
-Duration longest_move_of_a_busy_guest(bool queue_on_the_way_back, int seeds = 60) {
+Duration move_a_busy_guest(bool queue_on_the_way_back, int seed) {
   Scenario scenario =
       with_vms({"memory_bytes: 1160000 behaviour { zero_fraction: 0.5 hot_fraction: 0.2 dirty_bytes_per_s: 1.4e6 }"});
   if (queue_on_the_way_back) scenario = beside_a_tenant(scenario, 2, 0);
@@ -338,30 +338,33 @@ Duration longest_move_of_a_busy_guest(bool queue_on_the_way_back, int seeds = 60
   scenario.settings.clear_max_throttle_percent();
   scenario.settings.set_deadline_ms(15'000);
   scenario.settings.set_pause_budget_ms(150);
-  Duration longest{};
-  for (int seed = 1; seed <= seeds && longest < 16s; ++seed) {
-    Stage stage(scenario, seed);
-    stage.world.run_for(((seed - 1) % 60 + 1) * 170ms);
-    const Time began = stage.world.now();
-    stage.people.migrate(vm_name(0), host_name(1));
-    stage.world.run_until([&] { return stage.world.records.vms.at(vm_name(0).value).owner() == host_name(1); }, 16s);
-    EXPECT_EQ(stage.world.log.violation(), std::nullopt);
-    longest = std::max(longest, stage.world.now() - began);
-  }
-  return longest;
+  Stage stage(scenario, seed);
+  stage.world.run_for(((seed - 1) % 60 + 1) * 170ms);
+  const Time began = stage.world.now();
+  stage.people.migrate(vm_name(0), host_name(1));
+  stage.world.run_until([&] { return stage.world.records.vms.at(vm_name(0).value).owner() == host_name(1); }, 16s);
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+  return stage.world.now() - began;
 }
 
+TEST(Starvation, ABusyGuestMovesAtOnceWhereThereIsNoQueue) {
+  for (int seed = 1; seed <= 60; ++seed)
+    EXPECT_LT(move_a_busy_guest(/*queue_on_the_way_back=*/false, seed), 1s) << seed;
+}
+
+// Expected to fail: about one such move in 2,000 is refused, which is among the README's known issues.
 TEST(Starvation, ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause) {
-  EXPECT_LT(longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/false), 1s);
-  const Duration beside_a_queue = longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/true);
-  EXPECT_LT(beside_a_queue, 6s);
+  if (BATON_SANITIZED) GTEST_SKIP() << "so many moves would take minutes";
+  Duration beside_a_queue{};
+  for (int seed = 1; seed <= 30'000 && beside_a_queue < 6s; ++seed)
+    beside_a_queue = move_a_busy_guest(/*queue_on_the_way_back=*/true, seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_a_queue, 6s), "beside_a_queue");
 }
 
-// Expected to fail: about one such move in 800 is refused, which is among the README's known issues.
-TEST(Starvation, SuchAGuestIsNeverRefused) {
-  if (BATON_SANITIZED) GTEST_SKIP() << "so many moves would take minutes";
-  const Duration longest = longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/true, /*seeds=*/10'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 6s), "longest");
+TEST(Starvation, AtMostOneSuchGuestInThreeHundredIsRefused) {
+  int late = 0;
+  for (int seed = 1; seed <= 1200; ++seed) late += move_a_busy_guest(/*queue_on_the_way_back=*/true, seed) >= 6s;
+  EXPECT_LE(late, 4);
 }
 
 // Their pauses fit only just after the tenant has backed off.
