@@ -10,7 +10,6 @@ from rig.cluster import finish
 from rig.fuse_mount import OwnMount
 from rig.powered_site import within
 from rig.qemu_guests import CONTROL, cluster_with_images
-from support.cluster import eventually
 from support.real_guests import Guest, qemu_img
 from support.store import await_log
 
