@@ -326,6 +326,29 @@ TEST_F(Rig, ARequestIsNotCarriedOutAgainOnceItsReceiptHasExpired) {
   EXPECT_THAT(call(&Api::cordon_hosts, cordon), Fails(Code::kFailedPrecondition));
 }
 
+TEST_F(Rig, NorOnceLaterCallsHaveCrowdedItsReceiptOut) {
+  start_controller({.most_receipts = 3});
+  for (const char* name : {"a", "b"}) add_host(name);
+  const std::string cordon = "selector { hosts: 'a' } reason: 'x' idempotency_key: 'k'" + etag_of_cluster();
+  ASSERT_TRUE(call(&Api::cordon_hosts, cordon).ok());
+  for (int i = 0; i < 4; ++i) add_vm(fmt::format("vm{}", i), "b");
+  wait(5s);
+  EXPECT_THAT(call(&Api::cordon_hosts, cordon), Fails(Code::kFailedPrecondition));
+  EXPECT_TRUE(call(&Api::uncordon_hosts, "selector { hosts: 'a' }").ok());
+}
+
+TEST_F(Rig, AVmsEtagOutlastsTheReceiptsOnlyWhileItsRecordStaysTheSame) {
+  start_controller({.keep_receipts = 20s});
+  add_host("a");
+  add_vm("vm", "a");
+  const std::string request =
+      named("vm") + etag_of_vm("vm") + "policy { priority: 1 } fields: 'priority' idempotency_key: 'k'";
+  wait(30s);
+  ASSERT_TRUE(call(&Api::set_vm_policy, request).ok());
+  wait(30s);
+  EXPECT_THAT(call(&Api::set_vm_policy, request), Fails(Code::kFailedPrecondition));
+}
+
 TEST_F(Rig, ANewClusterDoesNotCountRunsFromOne) {
   start_controller();
   EXPECT_NE(add_host("a").run, add_host("b").run);

@@ -116,8 +116,8 @@ void fence_one(Context& context, FenceArguments arguments) {
 
 // The operator's word is about the runs of the moment at which it is given, so they are read at once or not at all.
 void fence_many(Context& context, const FenceArguments& arguments) {
-  if (arguments.request.run() != 0 || !context.flags.etags.empty())
-    throw Error(Exit::kBadInput, "--run and --etag are for a single host; the present run of each of these is fenced");
+  if (arguments.request.run() != 0)
+    throw Error(Exit::kBadInput, "--run is for a single host; the present run of each of these is fenced");
   Client& client = context.client();
   v1::ListHostsRequest listing;
   *listing.mutable_selector() = arguments.selector;
@@ -125,9 +125,18 @@ void fence_many(Context& context, const FenceArguments& arguments) {
   v1::FenceHostsRequest request;
   *request.mutable_selector() = arguments.selector;
   std::set<std::string> vms;
+  std::string runs;
   for (const v1::Host& host : client.without_waiting([&] { return client.list(listing, SIZE_MAX); })) {
     (*request.mutable_etags())[host.spec().name()] = host.etag();
+    runs += fmt::format("{} {}\n", host.spec().name(), host.etag());
     if (arguments.wait) vms.merge(vms_of(client, host.spec().name()));
+  }
+  // One etag stands for all those runs, so that a repeat of the command fences no later one.
+  const std::vector etag{fmt::format("{:x}", std::hash<std::string>{}(runs))};
+  if (const auto given = std::exchange(context.flags.etags, etag); !given.empty() && given != etag) {
+    throw Error(Exit::kRefused,
+                "these are not the runs that --etag stands for: a host has started again, joined or left. Look again, "
+                "and repeat this without --etag and its key only if they are all off");
   }
   request.set_idempotency_key(context.idempotency_key());
   const v1::FenceHostsResponse response = client.call(&Stub::FenceHosts, request);

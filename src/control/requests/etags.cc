@@ -60,6 +60,12 @@ std::vector<const Receipt*> receipts_of_last(Duration time, const Context& conte
   return receipts;
 }
 
+// The oldest are erased first. If one from before that revision is left, so are those of all the calls since.
+bool receipts_reach_back_to(Revision revision, const Fleet& fleet) {
+  const Fleet::Timeline& by_age = fleet.receipts_by_age();
+  return !by_age.empty() && fleet.receipts().at(by_age.begin()->second).revision <= revision;
+}
+
 }  // namespace
 
 v1::Instant instant_now(const Context& context) {
@@ -137,15 +143,17 @@ absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& c
   seen.set_timeline(numbers[1]);
   seen.set_revision(numbers[2]);
   const bool kept = continuity(seen, context.store.record(), context.store.position().revision()) == Continuity::kKept;
-  if (kept && context.clock.since(numbers[3]) < context.options.keep_receipts) return seen.revision();
+  const bool crowded_out = context.fleet.receipts_by_age().size() >= context.options.most_receipts &&
+                           !receipts_reach_back_to(static_cast<Revision>(seen.revision()), context.fleet);
+  if (kept && !crowded_out && context.clock.since(numbers[3]) < context.options.keep_receipts) return seen.revision();
   return has_changed("cluster", context.options.cluster.value);
 }
 
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Vm& vm, const Context& context) {
   if (etag.empty()) return refused("the request lacks an etag; call GetVm, and quote Vm.etag");
   Revision revision = 0;
-  if (is_of_same_vm(etag, vm, context) && absl::SimpleAtoi(etag.substr(etag.rfind('-') + 1), &revision))
-    return revision;
+  const bool fits = is_of_same_vm(etag, vm, context) && absl::SimpleAtoi(etag.substr(etag.rfind('-') + 1), &revision);
+  if (fits && (vm.revision <= revision || receipts_reach_back_to(revision, context.fleet))) return revision;
   return has_changed("VM", vm.name);
 }
 

@@ -43,7 +43,7 @@ bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context
 // The revision that a Cluster.etag stands for. It is refused if the store has lost that moment, or if the receipts of
 // the calls since may have expired.
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& context);
-// The same for a Vm.etag, which is refused unless it is of this VM.
+// The same for a Vm.etag, which is refused unless it is of this VM. It expires only once the VM's record has changed.
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Vm& vm, const Context& context);
 // The same for the etag of an unrecorded copy, which is refused if that or the recorded VM has changed.
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const std::string& host, const cluster::Copy& copy,

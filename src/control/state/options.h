@@ -40,6 +40,7 @@ struct Options {
   Duration keep_finished = 1h;
   // How long idempotency keys and the audit trail are kept.
   Duration keep_receipts = 24h;
+  size_t most_receipts = 400'000;
   // Required. Checks the parts of a spec that belong to backends, which the controller itself never reads.
   std::function<absl::Status(const v1::VmSpec&)> check_backend_settings;
 };
