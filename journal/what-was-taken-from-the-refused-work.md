@@ -8,7 +8,7 @@ speed work and with journals on the guests' storage, for which 4 of 8,000 simula
 - [A busy store called itself damaged](bugs/busy-store-called-itself-damaged.md), and [a stale mirror took the planning](bugs/stale-mirror-takes-the-planning.md).
 - [Failing migrations did not halt a rollout](bugs/failing-migrations-do-not-halt-a-rollout.md), [a drain blamed a lack of room](bugs/busy-planner-blames-a-lack-of-room.md), and [an uncordon overlooked a cordon](bugs/lift-overlooks-a-cordon-just-ahead-of-it.md).
 - [A new source spoiled a pause](bugs/new-source-is-not-told-to-be-quiet.md), and [a spinning device was called hung late](hung-devices.md#spinning-or-blocked-in-the-kernel).
-- Easy VMs were starved by [short pauses](bugs/pauses-in-a-row-starve-an-easy-vm.md) and under [a rack's cap](bugs/racks-cap-holds-up-an-easy-vm.md), and [tenants got the wrong share](bugs/tenants-get-the-wrong-share.md).
+- Easy VMs were starved by [short pauses](bugs/pauses-in-a-row-starve-an-easy-vm.md), and [tenants got the wrong share](bugs/tenants-get-the-wrong-share.md).
 - Three wrong judgments of a pause: [a wait for the link](bugs/wait-for-the-link-counts-as-regrowth.md), [padding](bugs/padding-keeps-a-heavy-pause-from-fitting.md), and [a queue on the way back](bugs/lost-pause-strands-a-busy-guest.md).
 
 **Left there**
@@ -16,6 +16,7 @@ speed work and with journals on the guests' storage, for which 4 of 8,000 simula
 - Journals on the storage, and the end of the wait for voters.
 - All speed work: placement in runs, slow devices first, listing in slices, huge pages, and the runner's use of many machines.
 - The change to redirections. It showed no gain in four runs, and made one simulated case of twelve worse.
+- The fix for easy VMs under [a rack's cap](bugs/racks-cap-holds-up-an-easy-vm.md). It was taken, and undone since it starved others.
 - More time for a store of over a million keys to start and to be listed, which has no test.
 
 **Bugs that it found and left** are in the README's known issues, where they can arise without its features.

@@ -16,6 +16,12 @@ The VM is late, or fails at a short deadline and runs on. Nothing is lost.
 keeps only a quarter of a part. Beside four such hosts the move takes 5.4 s, and beside twelve 5.9. Beside eight hosts that
 send the same state again and again it took 9.0 s of the 10 allowed, beside nine 10.4, and beside twelve 17.
 
-**Fix for those.** Such attempts already go last on their own host. A capped host that has no others now reports itself as idle, and so keeps a quarter of a part and whatever the
-others leave. Beside twelve, the move takes 9.7 s. Under so small a cap an attempt took 6 s to show that it floods, and one seed in six
-failed. For this purpose twice its initial state is now enough, and twelve of twelve pass. The cost is that such a VM, if it could have converged, does so later. The seed was not replayed.
+**Tried for those, and undone.** Such attempts already go last on their own host. In d49b2d07 a capped host that had no others reported itself as idle, and so kept a quarter of a part
+and whatever the others left. Beside twelve, the move took 9.7 s. An attempt counted for that once it had sent its initial state twice without catching up.
+
+An independent test of drains then found that any device which regrows at over half of its host's share meets that condition. The cut took its host from 31 to 7.7 Mbit/s, below the
+regrowth, so it could never catch up: a move of 14 s failed at its deadline. A higher threshold only moves that trap, so the change is undone.
+`rack-cap-starves-a-vm-that-is-catching-up` guards against it.
+
+**Open.** The same test found the first bug on the real system, under a drain's cap: `storms-starve-an-easy-vm-under-a-drains-cap`. A fix has to give such hosts turns at a whole part,
+or a smaller part for a limited time, so that one which can converge still does.

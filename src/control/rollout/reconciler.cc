@@ -60,17 +60,16 @@ bool migrations_keep_failing(const Rollout& rollout) {
   const size_t judged = std::max<size_t>(limits.max_hosts(), kFewestHostsJudged);
   const Names& blocked = rollout.hosts_in[RolloutHost::BLOCKED];
   if (2 * blocked.size() <= judged) return false;
-  const auto& times = rollout.report_times;
-  const uint64_t since = times.size() >= judged ? *std::prev(times.end(), static_cast<ptrdiff_t>(judged)) : 0;
-  size_t failed = 0;
-  size_t lately = 0;
+  std::vector<uint64_t> failed;
   for (const std::string& host : blocked) {
     const cluster::RolloutStepRecord& step = rollout.step(host).record;
-    if (step.reported_at() == 0 || step.round() != rollout.record.round()) continue;
-    ++failed;
-    lately += step.reported_at() >= since;
+    if (step.reported_at() != 0 && step.round() == rollout.record.round()) failed.push_back(step.reported_at());
   }
-  return 2 * lately > judged && failed >= limits.max_failures();
+  auto times = rollout.report_times;
+  times.insert(failed.begin(), failed.end());
+  const uint64_t since = times.size() >= judged ? *std::prev(times.end(), static_cast<ptrdiff_t>(judged)) : 0;
+  const auto lately = static_cast<size_t>(std::ranges::count_if(failed, [since](uint64_t at) { return at >= since; }));
+  return 2 * lately > judged && failed.size() >= limits.max_failures();
 }
 
 std::string why_left_behind(const v1::Drain& drain) {

@@ -52,7 +52,7 @@ void index_step(Rollout& rollout, const std::string& host, const cluster::Rollou
   };
   if (step.state() == RolloutHost::FAILED) rollout.failures_by_round[step.round()] += present ? 1 : -1;
   if (step.awaits_agent()) set(rollout.awaiting_agents, host);
-  if (step.reported_at() != 0) set(rollout.report_times, step.reported_at());
+  if (step.reported_at() != 0 && step.state() != RolloutHost::BLOCKED) set(rollout.report_times, step.reported_at());
   if (step.state() != RolloutHost::READY) return;
   set(rollout.ready, Rollout::Ready{step.renewed_at() + step.lease_ms(), XXH3_64bits(host.data(), host.size()), host});
 }

@@ -94,7 +94,6 @@ void Outflow::watch_for_flood() {
   }
   // Memory does not count, since initial state may be kept waiting until most of that has gone.
   if (!behind) initial_when_caught_up_ = initial_sent_;
-  falling_behind_ = initial_sent_ - initial_when_caught_up_ > once * 2;
   flooding_ = initial_sent_ - initial_when_caught_up_ > once * kTimesOver || initial_sent_ > once * kTimesOverInAll;
 }
 

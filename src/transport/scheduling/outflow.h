@@ -57,8 +57,6 @@ class Outflow {
   bool has_bytes_in_flight() const;
   // It has sent its initial state several times over without once catching up with it, or many times over in all.
   bool flooding() const { return flooding_; }
-  // The same, but only twice over.
-  bool falling_behind() const { return falling_behind_; }
   // Fills in the fields that are about the attempt rather than its path.
   void describe(Time now, Duration tick, migration::Flow& flow);
 
@@ -119,7 +117,6 @@ class Outflow {
   // What that was when it last had no initial state to send.
   Bytes initial_when_caught_up_;
   bool flooding_ = false;
-  bool falling_behind_ = false;
   uint64_t memory_chunks_ = 0;
   uint64_t memory_in_flight_ = 0;
   Bytes dirtied_;

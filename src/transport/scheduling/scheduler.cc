@@ -242,18 +242,7 @@ Rate Scheduler::ordinary_rate(const Route& route) const {
   return route.reserved_rate.known() ? std::min(hoped, std::max(route.reserved_rate, path.rate())) : hoped;
 }
 
-// Attempts that go last on their host go last under a cap that hosts share, too. A host with no others asks for
-// nothing, and so gets what an idle host keeps, and what the others leave.
 cluster::Traffic Scheduler::traffic() const {
-  cluster::Traffic traffic = measured_traffic();
-  if (cap_.rate().known() && !entries_.empty() && std::ranges::all_of(entries_, &Entry::yields_a_cap)) {
-    traffic.clear_bytes_per_s();
-    traffic.set_limit(cluster::Traffic::IDLE);
-  }
-  return traffic;
-}
-
-cluster::Traffic Scheduler::measured_traffic() const {
   cluster::Traffic traffic = traffic_.report();
   if (traffic.limit() == cluster::Traffic::NETWORK && has_room_) traffic.set_limit(cluster::Traffic::DESTINATIONS);
   traffic.set_competing(contention_.shares_its_link());
@@ -291,7 +280,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.kept_quiet = entry->held_back && entry->kept_quiet;
   flow.path_failed_a_pause = entry->route->failed_a_pause;
   flow.host_rate = rate();
-  flow.constraint = constraint_of(measured_traffic());
+  flow.constraint = constraint_of(traffic());
   flow.lossy = contention_.lossy();
   for (const auto& [id, route] : routes_) {
     if (!route.path.lagging(now)) flow.own_queue += std::max(link, flow.pause_rate).time_for(route.path.in_flight());

@@ -117,8 +117,6 @@ class Scheduler {
     Bytes cost() const { return outflow.sent() + outflow.round_left(); }
     bool wants_clear_path(Time now) const { return now < outflow.demand().clear_path_until; }
     bool goes_last() const { return outflow.flooding() || outflow.demand().urgency == migration::Urgency::kFlooding; }
-    // A cap would make it take many seconds to show that it floods.
-    bool yields_a_cap() const { return goes_last() || outflow.falling_behind(); }
     bool has_ordinary_work() const {
       return outflow.demand().reservation_ticket == 0 && outflow.has_work(Outflow::Scope::kEverything);
     }
@@ -136,7 +134,6 @@ class Scheduler {
   void insert(std::unique_ptr<Entry> entry);
   Entry* find(const VmName& vm) const;
   Entry* find(uint64_t serial) const;
-  cluster::Traffic measured_traffic() const;
   bool uses_reservation(const Entry& entry) const;
   void tend_reservation(Time now);
   void review_contention(Time now);
