@@ -23,7 +23,7 @@ A rollout's command may reboot a host, but it is the operator's own program, run
 | Evidence | Holds for | After a restart | After a restore | After a rename | After an upgrade |
 | --- | --- | --- | --- | --- | --- |
 | The devices are this host's | One machine and one generation, until the host is removed | Stored | Void until given again | The old name counts as alive | A record with no generation is dated by its revision. The planner erases the devices of hosts that were removed |
-| The check of a `trusted` device | One run, and for a cut one day of silence | A new run is checked at once | Void | The new name has no devices | A check that names no run is made again |
+| The check of a `trusted` device | One run, and for a cut one day of silence | A new run is checked at once | Void | The new name has no devices | A check that names no run is made again. Failing that, it counts only if its record is newer than the run, and never had a hold |
 | The check of any other | One call, since the device names its machine each time | The same | Void | Two names share a UUID, so it is not used | The same |
 | A reading | 3 s from its start | Only in the planner's memory. Dropped with the run, the absence or the devices | Controllers start again | Not acted on | Controllers start again |
 | "The other silent hosts are off" | One cut | Read again once nothing else holds that cut back | The same | The same | The same |

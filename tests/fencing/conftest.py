@@ -4,9 +4,11 @@ import contextlib
 import os
 import signal
 import threading
+from pathlib import Path
 
 import pytest
 from support.cluster import SMALL, eventually
+from support.store import edit_command
 from workload.machine import power_panel
 
 
@@ -57,6 +59,14 @@ class Site:
         for pid in self.cluster.processes(host):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGSTOP)
+
+    def restart_from(self, name, programs):
+        """Returns the folder of programs that it ran from before. It does not wait for the program."""
+        before = Path(self.cluster.program(name)["command"][0])
+        edit_command(self.cluster, name, lambda old: [programs / before.name, *old[1:]])
+        self.cluster.kill(name, signal.SIGTERM)
+        self.cluster.start_only(name)
+        return before.parent
 
     def await_check(self, host):
         eventually(lambda: self.cluster.json("host", "show", host)["power"]["methods"][0]["checked"], "the check")

@@ -145,18 +145,13 @@ def test_a_machine_that_boots_under_another_name_is_not_cut_under_the_old_one(si
 @needs_release("0ce8a3db")
 def test_a_baton_beat_that_has_outlived_an_upgrade_keeps_the_notice_of_a_reboot(site):
     cluster = site.cluster
-    state = cluster.dir / "cluster.json"
-
-    def restart_agent(old, new):
-        state.write_text(state.read_text().replace(str(old / "baton-host"), str(new / "baton-host")))
-        cluster.restart("host-0")
-
-    current, released = Path(cluster.program("host-0")["command"][0]).parent, programs_of("0ce8a3db")
-    restart_agent(current, released)
+    current = site.restart_from("host-0", programs_of("0ce8a3db"))
+    cluster.run("up")
     site.give("host-0", site.outlet("host-0"))
     site.create_vm("host-0")
     [old_beat] = beat_processes(cluster)
-    restart_agent(released, current)
+    site.restart_from("host-0", current)
+    cluster.run("up")
     await_beat_of_present_run(cluster)
     site.await_check("host-0")
 

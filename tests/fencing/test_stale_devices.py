@@ -1,6 +1,7 @@
 """Devices that a host had before its removal, or in a backup, are not used."""
 
 from support.cluster import eventually
+from support.releases import needs_release, programs_of
 from support.store import restore
 
 
@@ -40,3 +41,20 @@ def test_a_restore_does_not_bring_back_a_wrong_outlet_or_a_higher_limit(site, tm
     cluster.run("fencing", "set", "--max-cuts", 1)
     cluster.await_state("host", "host-0", "FENCED")
     assert site.cuts == ["host-0"] and cluster.read("web", 1) == 11
+
+
+@needs_release("0ce8a3db")
+def test_an_upgrade_does_not_believe_a_check_from_before_the_host_was_cabled_anew(site):
+    cluster = site.cluster
+    current = site.restart_from("controller-0", programs_of("0ce8a3db"))
+    cluster.run("fencing", "set", "--wait", "1h", "--timeout", "2m")
+    site.give("host-0", site.outlet("host-0"))
+    site.create_vm("host-0")
+    site.panel.set_off("host-0")
+    cluster.restart("host-0")
+
+    with cluster.paused("host-0"):
+        cluster.await_state("host", "host-0", "UNREACHABLE")
+        site.restart_from("controller-0", current)
+        cluster.run("fencing", "set", "--wait", "1s", "--timeout", "2m")
+        site.await_hold("host-0", "NO_USABLE_DEVICE")

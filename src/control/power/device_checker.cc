@@ -22,7 +22,7 @@ DeviceChecker::DeviceChecker(Context& context, const Membership& membership, con
 
 void DeviceChecker::on_devices(const Host& host) {
   if (!calls_.available() || !table_.has_devices(host)) return;
-  if (host.record.removed()) return schedule_.visit_within(host, 0s);
+  if (host.record.removed() || table_.has_undated_check(host)) return schedule_.visit_within(host, 0s);
   if (!host.up() || table_.predates_restore(host)) return;
   if (table_.of(host).record.checked_run() != host.record.run()) return schedule_.visit_within(host, 0s);
   const auto& methods = table_.of(host).record.methods();
@@ -40,6 +40,7 @@ void DeviceChecker::check(const Host& host) {
   const Revisions began = revisions_of(host);
   // An earlier version left them, or they were given as the host was removed.
   if (host.record.removed()) return write(host, began, {});
+  if (!host.up() && table_.has_undated_check(host)) return date_checks(host, began);
   if (!host.up() || !under_way_.insert(&host).second) return;
   const auto methods = [this, &host, began] {
     std::vector<v1::PowerMethod> free_of_doubt;
@@ -80,9 +81,27 @@ void DeviceChecker::on_results(const Host& host, Revisions began, const std::vec
     method.set_checked(checked);
     method.set_problem(problem);
   }
+  if (failed && table_.has_undated_check(host)) return date_checks(host, began);
   if (!failed) failures_.erase(&host);
   schedule_.visit_within(host, failed ? std::clamp(failing_for / 2, kShortestRetry, kLongestRetry) : kCheckEvery);
   if (changed) write(host, began, record);
+}
+
+// Only a check, an operator's word or a hold writes the record. So if it never had a hold, and is newer than the run,
+// its checks hold for that run. It costs a read, so it is done only where no new check has passed.
+void DeviceChecker::date_checks(const Host& host, Revisions began) {
+  context_.commit({.reads = {{keys::kRun + host.name}}}, [this, &host, began](const store::Outcome& outcome) {
+    if (unknown(outcome) || began != revisions_of(host)) return schedule_.visit_within(host, 1s);
+    const store::Entry* run = found(outcome, keys::kRun + host.name);
+    cluster::PowerRecord record = table_.of(host).record;
+    const bool is_of_this_run = run && run->revision < began.devices && record.absence() == 0;
+    for (v1::PowerMethod& method : *record.mutable_methods()) {
+      if (is_trusted(method) && (!is_of_this_run || !method.problem().empty())) method.set_checked(false);
+    }
+    record.set_checked_run(host.record.run());
+    write(host, began, record);
+    schedule_.visit_within(host, kShortestRetry);
+  });
 }
 
 void DeviceChecker::write(const Host& host, Revisions began, const cluster::PowerRecord& record) {

@@ -31,6 +31,7 @@ class DeviceChecker {
 
   Revisions revisions_of(const Host& host) const { return {host.revision, table_.of(host).revision}; }
   void check(const Host& host);
+  void date_checks(const Host& host, Revisions began);
   void write(const Host& host, Revisions began, const cluster::PowerRecord& record);
   void on_results(const Host& host, Revisions began, const std::vector<MethodResult>& results);
 

@@ -376,6 +376,8 @@ void Fencer::record_read_as_off(Suspect& suspect) {
 }
 
 void Fencer::write_row(Suspect& suspect, const cluster::PowerRecord& record, const std::string& why) {
+  // Such a check is dated by the revision of its record.
+  if (helpers_.table.has_undated_check(suspect.host)) return;
   if (context_.now() < suspect.next_hold_write || hold_writes_ == kMostHoldWrites) return;
   suspect.next_hold_write = context_.now() + kRestAfterHoldWrite;
   const Host& host = suspect.host;

@@ -166,6 +166,13 @@ bool PowerTable::is_checked(const v1::PowerMethod& method, const Host& host) con
          (!is_trusted(method) || of(host).record.checked_run() == host.record.run());
 }
 
+bool PowerTable::has_undated_check(const Host& host) const {
+  const cluster::PowerRecord& record = of(host).record;
+  const auto would_expire = [](const v1::PowerMethod& method) { return method.checked() && is_trusted(method); };
+  return record.checked_run() == 0 && host.in_service() && !predates_restore(host) &&
+         std::ranges::any_of(record.methods(), would_expire);
+}
+
 std::string PowerTable::doubt_about(const v1::PowerMethod& method, const Host& host) const {
   if (!is_same_machine(host)) return "another machine has taken the host's name; give the host its devices again";
   if (predates_restore(host)) return kFromABackup;

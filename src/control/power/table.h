@@ -32,6 +32,8 @@ class PowerTable : private Fleet::Listener {
   // A trusted device's check holds for one run, since a machine may be cabled anew between two. Any other device
   // names its machine at every call.
   bool is_checked(const v1::PowerMethod& method, const Host& host) const;
+  // An earlier version has checked a trusted device of it, and not said in which run.
+  bool has_undated_check(const Host& host) const;
   // Why the method cannot be shown to belong to the host, whatever its devices say. Usually empty.
   std::string doubt_about(const v1::PowerMethod& method, const Host& host) const;
   std::vector<v1::PowerMethod> usable_methods(const Host& host) const;
