@@ -38,7 +38,16 @@ alternated. The machine's 32 cores had a load of 105 to 160, so these show the s
 | Before | 21.7, 27.6, 27.0 | 43, 263, 100 |
 | After | 32.2, 34.7, 32.5 | 59, 83, 112 |
 
-That is 5 to 11 ms here. A network filesystem will take longer, and was not measured. No watchdog covers the claim, so the source adds the time of its own
-shared claim to what must be left of the budget when it gives up. The predicted pause does not include it, so a budget that is too tight
-for the storage is found out by undoing pauses. Storage that fails in the handover now keeps a real guest paused, where it used to run with its disks stuck.
+That is 5 to 11 ms here. A network filesystem will take longer, and was not measured. No watchdog covers the claim, so the destination times a write of the
+same size before each turn. The source keeps that much of the budget, and does not pause while it would not fit. So on very slow storage a guest
+needs a longer budget than it did. Storage that fails in the handover now keeps a real guest paused, where it used to run with its disks stuck.
 Simulated VMs confirm nothing before their claim, and keep the old order.
+
+## What went wrong at first
+
+An independent test of this change found both before it was released.
+
+- The source timed its own shared claim, and used that only as it gave up. That was the wrong host's mount, counted an outage as slowness, and paused
+  a guest eight times in vain (`slow-storage-keeps-a-guest-from-moving`).
+- The destination claimed first whatever its source was. An older source takes any such claim to mean that the guest has run, and dropped a copy that it
+  used to keep. The offer now says whether the source understands (`old-source-drops-a-guest-that-a-new-destination-never-ran`).

@@ -12,3 +12,7 @@ folder would have been lost with the host, and would not have reached the source
 
 **What is left.** If a guest powers off while its agent is down or has no storage, and `baton-qemu` or the host then dies, that still looks
 like a crash.
+
+**A bug in the fix.** After a restore, a crash just as the guest was being started made the old end file count again (`started-guest-stays-off-after-a-restore`, from an
+independent test). An end from another lineage now counts only until a host takes an epoch. If that host is fenced before it has written its claim, the guest is
+`stopped` again, and must be started once more.

@@ -96,6 +96,7 @@ void Sender::start_streams() {
 }
 
 void Sender::close() {
+  images_ = {};
   name_check_.reset();
   read_.reset();
   if (mode_ != Mode::kIdle && mode_ != Mode::kClosing) {

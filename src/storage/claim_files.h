@@ -19,6 +19,11 @@ inline std::string runs_folder(const std::string& host) {
   return "hosts/" + host;
 }
 
+// Nobody reads it; see claim_timer.h.
+inline std::string timing_file(const std::string& host) {
+  return runs_folder(host) + "/timing";
+}
+
 // A claims::End, by which the holder's host says that the process has ended.
 inline std::string end_file(const VmName& vm, const claims::Holder& holder) {
   return fmt::format("{}/ended-{}-{}", claims_folder(vm), holder.host(), holder.token());

@@ -22,6 +22,12 @@ struct GuestsHost : Script {
     facts().spec.add_backends("qemu");
   }
 
+  void accept(bool claims_first) {
+    attempt_is("OPEN");
+    link_up();
+    peer(claims_first ? "offer { allows_claiming_first: true }" : "offer {}");
+    vm("receiving {}");
+  }
   Transcript storage_returns() {
     storage().hung = false;
     return wait(1ms);
@@ -30,11 +36,10 @@ struct GuestsHost : Script {
 
 class ArrivingGuest : public testing::Test {
  protected:
-  void SetUp() override {
-    host.attempt_is("OPEN");
-    host.link_up();
-    host.vm("receiving {}");
-    ASSERT_TRUE(host.frame().accept().claims_first());
+  void SetUp() override { prepare(/*claims_first=*/true); }
+  void prepare(bool claims_first) {
+    host.accept(claims_first);
+    ASSERT_EQ(host.frame().accept().claims_first(), claims_first);
     token = host.frame().accept().claim_token();
     host.files()["vms/vm/1"] = kSource + destination(token, "claims_first: true");
     host.attempt_is("ARMED");
@@ -101,6 +106,32 @@ TEST_F(ArrivingGuest, WaitsForItsStorageIfItMayBeTheOnlyCopy) {
   host.link_down();
   EXPECT_THAT(wait_for_hung_storage(), IsEmpty());
   EXPECT_THAT(host.storage_returns(), ElementsAre("vm ping"));
+}
+
+class GuestFromAnOlderSource : public ArrivingGuest {
+  void SetUp() override { prepare(/*claims_first=*/false); }
+};
+
+TEST_F(GuestFromAnOlderSource, IsClaimedOnlyOnceItRuns) {
+  EXPECT_THAT(host.peer(kGrant), ElementsAre("vm ping"));
+  EXPECT_THAT(host.vm("pong {}"), ElementsAre("vm run"));
+  EXPECT_FALSE(host.files().contains("vms/vm/2"));
+  EXPECT_THAT(host.vm("running { epoch: 6 arrived_by: 3 }"), ElementsAre("peer running", "store CLAIM"));
+}
+
+TEST(GuestsTurn, WaitsUntilTheDestinationCanSayHowLongAClaimTakes) {
+  GuestsHost host{"b"};
+  host.accept(/*claims_first=*/true);
+  host.storage().hung = true;
+  host.peer("turn_request { number: 1 budget_us: 300000 }");
+  host.vm("caught_up {}");
+  host.wait(400ms);
+  EXPECT_TRUE(host.custody().withholds_turn(host.now()));
+  host.storage_returns();
+  EXPECT_FALSE(host.custody().withholds_turn(host.now()));
+  host.grant_turn();
+  host.vm("caught_up {}");
+  EXPECT_NEAR(host.frame().turn().claim_us(), 400'000, 2'000);
 }
 
 TEST(AdoptedGuest, ThatNeverRanIsEndedOnlyOnceTheStorageSaysSo) {
@@ -185,6 +216,9 @@ TEST(SwitchedOffGuest, BootsAgainOnlyIfItWasStartedSince) {
   EXPECT_THAT(on_record("first_epoch: 6 epoch: 6"), ElementsAre("store RECOVER"));
   EXPECT_THAT(on_record("first_epoch: 6 epoch: 7 epoch_run: 1"), ElementsAre("store RECOVER"));
   EXPECT_THAT(on_record("first_epoch: 4 epoch: 4 lineage: 9"), ElementsAre("store RECOVER"));
+  EXPECT_THAT(on_record("first_epoch: 4 epoch: 5 lineage: 9 epoch_run: 1"), ElementsAre("store RECOVER"));
+  EXPECT_THAT(on_record("first_epoch: 4 epoch: 5 lineage: 9 epoch_run: 1 adopted {}"),
+              ElementsAre("store POWERED_OFF"));
   EXPECT_THAT(on_record("first_epoch: 4 epoch: 5 id: 9"), ElementsAre("store RECOVER"));
 }
 

@@ -35,6 +35,7 @@ class Script {
   // Everything that the source has asked to be sent so far has arrived.
   Transcript round_lands();
 
+  Time now() const { return now_; }
   Custody& custody() { return custody_; }
   // It answers each call at once, unless it is hung.
   storage::ScriptedHost& storage() { return storage_; }

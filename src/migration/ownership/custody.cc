@@ -25,7 +25,10 @@ bool same_request(const cluster::Change& one, const cluster::Change& other) {
 }  // namespace
 
 Custody::Custody(const HostFacts& host, storage::Registry& registry, const VmName& vm, bool adopted)
-    : host_(host), claim_(registry, vm, adopted), process_(adopted ? Process::kSilent : Process::kNone) {}
+    : host_(host),
+      claim_(registry, vm, adopted),
+      claim_timer_(registry, vm),
+      process_(adopted ? Process::kSilent : Process::kNone) {}
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
   if (view.revision() == view_.revision()) {
@@ -198,6 +201,10 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   Wish wish = reconcile(now, actions);
   if (!wish) wish = release(actions);
   const Time claim_due = advance_claim(now, actions);
+  const Time timing_due = time_claim(now);
+  // The VM must not be listed as running meanwhile.
+  if (wish && wish->kind() == Change::POWERED_OFF && awaits_claim(*wish) && !claim_.obstacle().why().empty())
+    wish = change(Change::STOPPED, 0);
   if (wish && awaits_claim(*wish)) wish.reset();
   if (!wish) wish = report_start();
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
@@ -207,7 +214,7 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
 
   const bool attempt_began = !had_attempt && (source_ || destination_);
   const Time start_due = !has_process() && now < no_start_before_ ? no_start_before_ : kNever;
-  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due});
+  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due, timing_due});
 }
 
 Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
@@ -217,7 +224,7 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
     open ? source_->on_record(record().attempt(), view_.pause_held(), actions)
          : source_->on_record_closed(now, actions);
     const bool storage_works = !claim_.is_checking() || claim_.has_heard_lately(now);
-    source_->on_claim(now, source_->wants_claim() && claim_.shares_with(successor()) && storage_works,
+    source_->on_claim(source_->wants_claim() && claim_.shares_with(successor()) && storage_works,
                       claim_.obstacle().why());
     due = source_->advance(now, flow, actions);
     if (source_->granted() && !open && owns()) source_->on_refused(now);

@@ -14,6 +14,7 @@
 #include "migration/ownership/journal_relay.h"
 #include "migration/protocol/destination.h"
 #include "migration/protocol/source.h"
+#include "storage/claim_timer.h"
 #include "storage/claimant.h"
 
 namespace baton::migration {
@@ -109,6 +110,7 @@ class Custody {
 
   Time advance_claim(Time now, Actions& actions);
   storage::Claimant::Need claim_needed() const;
+  Time time_claim(Time now);
   bool needs_storage_soon() const;
   bool restart_is_ordered() const;
   claims::Holder holder(uint64_t epoch, uint64_t arrived_by) const;
@@ -133,6 +135,7 @@ class Custody {
 
   const HostFacts& host_;
   storage::Claimant claim_;
+  storage::ClaimTimer claim_timer_;
   std::string noted_obstacle_;
   // The record lets the copy that gave up resume, as of the last `advance`.
   bool wants_to_resume_ = false;

@@ -23,6 +23,14 @@ Time Custody::advance_claim(Time now, Actions& actions) {
   return now;
 }
 
+Time Custody::time_claim(Time now) {
+  const bool claims_first = destination_ && destination_->claims_first();
+  const bool pause_is_near = claims_first && claim_.is_checking() && !destination_->in_pause();
+  const Time due = claim_timer_.advance(now, pause_is_near ? claim_.receiver() : nullptr);
+  if (const auto time = claim_timer_.latest(now); time && claims_first) destination_->set_claim_time(*time);
+  return due;
+}
+
 Need Custody::claim_needed() const {
   if (next_start_) return Need::kStart;
   if (wants_to_start_) return Need::kInquire;
@@ -54,7 +62,7 @@ bool Custody::needs_storage_soon() const {
 // A VM that arrived while this host's mount had failed could confirm no write.
 bool Custody::withholds_turn(Time now) const {
   return destination_ && destination_->turn_wish() && !destination_->in_pause() && !destination_->awaits_quiet() &&
-         !claim_.has_heard_lately(now);
+         (!claim_.has_heard_lately(now) || (destination_->claims_first() && !claim_timer_.latest(now)));
 }
 
 claims::Holder Custody::holder(uint64_t epoch, uint64_t arrived_by) const {
@@ -79,12 +87,14 @@ void Custody::recognize(const vm::Standing& standing) {
   claim_.on_process(std::move(adopted));
 }
 
-// On whichever host it last ran. A stop that the record knows of has raised `first_epoch`. Epochs of another lineage
-// say nothing, so after a restore only an operator's start overrules the storage.
+// On whichever host it last ran. A stop or a start that the record knows of has raised `first_epoch`.
 bool Custody::has_unrecorded_stop() const {
   const claims::Holder* last = claim_.powered_off();
   if (!last || last->vm_id() != record().id()) return false;
-  return (last->lineage() == record().lineage() ? last->epoch() : record().epoch()) > record().first_epoch();
+  const bool is_adopted = record().has_adopted() && last->lineage() == record().adopted().lineage();
+  if (last->lineage() == record().lineage() || is_adopted) return last->epoch() > record().first_epoch();
+  // Epochs from before a restore say nothing. The stop holds unless an operator has asked for a boot, or one has begun.
+  return record().epoch() > record().first_epoch() && record().epoch_run() == 0;
 }
 
 // The storage hears of each step before the store does. So a host that acts on a right record is never refused.

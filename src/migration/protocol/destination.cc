@@ -28,7 +28,7 @@ Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
       lineage_(record.lineage()),
       source_(record.owner()),
       stop_time_(hypervisor::stop_time(record.spec())),
-      claims_first_(hypervisor::is_real_guest(record.spec())),
+      is_real_guest_(hypervisor::is_real_guest(record.spec())),
       arrivals_(record.spec(), host.largest_device_window, host.tick),
       responder_(attempt_.value, arrivals_.devices()),
       legacy_(arrivals_.devices()) {}
@@ -51,7 +51,6 @@ void Destination::on_claim(const claims::Holder* receiver, const std::string& ob
   if (receiver) {
     accept_.emplace().set_claim_token(receiver->token());
     accept_->set_registration(receiver->registration());
-    accept_->set_claims_first(claims_first_);
   } else if (!obstacle.empty()) {
     drop_for_storage(obstacle, actions);
   }
@@ -106,7 +105,9 @@ void Destination::drop_for_lost_link(const std::string& why, Actions& actions) {
 
 void Destination::on_frame(const peer::Frame& frame, uint32_t channel, Actions& actions) {
   if (frame.has_offer()) {
-    if (stage_ < Stage::kReceiving) resumable_ = frame.offer().resumable() && dialect_ == Dialect::kReusable;
+    if (stage_ >= Stage::kReceiving) return;
+    resumable_ = frame.offer().resumable() && dialect_ == Dialect::kReusable;
+    claims_first_ = is_real_guest_ && frame.offer().allows_claiming_first();
     return;
   }
   if (frame.has_resume() && accepts(frame.resume())) return resume(frame.resume(), actions);
@@ -220,12 +221,13 @@ void Destination::on_grant(const peer::Seal& seal, Actions& actions) {
   if (stage_ != Stage::kPrepared || seal != finish_->seal()) return;
   stage_ = Stage::kClaiming;
   actions.add(action::Entered{v1::PHASE_HANDOVER});
-  if (!claims_first_) run(actions);
+  if (!is_real_guest_) return run(actions);
+  if (!claims_first_) on_claimed(actions);
 }
 
 // If the source may have died, this copy may be the only one, and is kept for as long as the storage takes.
 Time Destination::watch_takeover(Time now, Actions& actions) {
-  if (!takes_over() || stage_ == Stage::kRunning || lost_source_) return kNever;
+  if (!is_real_guest_ || stage_ < Stage::kClaiming || stage_ > Stage::kStarting || lost_source_) return kNever;
   running_due_ = std::min(running_due_, now + kGrantWaitsForStorage);
   if (now < running_due_) return running_due_;
   if (stage_ == Stage::kClaiming && !claim_obstacle_.empty()) drop_for_storage(claim_obstacle_, actions);
@@ -311,6 +313,7 @@ void Destination::tell_turn(Time now, Actions& actions) {
   turn.set_number(turn_->request.number());
   turn.set_queue_us(to_us(turn_->queue));
   turn.set_lateness_us(to_us(host_.stall));
+  turn.set_claim_us(to_us(claim_time_));
 }
 
 // The source measures it too, but forgets it if its agent restarts.
@@ -326,6 +329,7 @@ Time Destination::advance(Time now, Actions& actions) {
     stage_ = Stage::kReceiving;
     actions.add(action::Admit{});
     accept_->set_resumable(resumable_);
+    accept_->set_claims_first(claims_first_);
     *actions.to_peer(attempt_).mutable_accept() = *accept_;
     actions.add(action::Entered{v1::PHASE_PRECOPY});
   }
@@ -362,7 +366,7 @@ Time Destination::advance(Time now, Actions& actions) {
 Time Destination::watch_process(Time now, Actions& actions) {
   if (stage_ >= Stage::kStarting) return kNever;
   if (now < next_look_) return next_look_;
-  const Duration longest = claims_first_ ? hypervisor::kLongestSilenceOfQemu : kLongestSilence;
+  const Duration longest = is_real_guest_ ? hypervisor::kLongestSilenceOfQemu : kLongestSilence;
   const Duration patience = std::clamp(deadline_ / 6, kShortestSilence, longest);
   next_look_ = now + patience / kLooksInASilence;
   // The first look after an event finds that event.

@@ -4,7 +4,8 @@
 //                                                            |                        |
 //                                                        the grant         the point of no return
 //
-// The two stages in brackets are for a real guest, which may run only once the storage says that it does.
+// The two stages in brackets are for a real guest, which may run only once the storage says that it does. The first is
+// left out for a source of an older version.
 //
 // While it is receiving, it keeps its copy through the loss of the link if the source can resume.
 // Up to the grant, the destination may drop its copy at any time.
@@ -74,10 +75,13 @@ class Destination {
   // Once the VM runs: how long it was paused, but for the trip of the source's `Finish`.
   Duration pause() const { return pause_.value_or(Duration{}); }
   Duration longest_possible_pause() const { return pause() + largest_budget_; }
+  bool claims_first() const { return claims_first_; }
+  // For the source, with its turn.
+  void set_claim_time(Duration time) { claim_time_ = time; }
   // It has had the grant, and runs the VM only after `on_claimed`.
   bool takes_over() const { return claims_first_ && stage_ >= Stage::kClaiming && stage_ != Stage::kDropped; }
   // It is a real guest's, and has never told its process to run.
-  bool never_ran() const { return claims_first_ && !told_to_run_; }
+  bool never_ran() const { return is_real_guest_ && !told_to_run_; }
   // The source has sent everything, and may have given the VM up.
   bool had_finish() const { return finish_.has_value(); }
   // Set once the copy has been dropped.
@@ -138,7 +142,9 @@ class Destination {
   uint64_t lineage_;
   HostName source_;
   Duration stop_time_;
-  bool claims_first_;
+  bool is_real_guest_;
+  bool claims_first_ = false;
+  Duration claim_time_{};
   Stage stage_ = Stage::kLaunching;
   // From the first offer.
   std::optional<Dialect> dialect_;

@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "hypervisor/backends.h"
 #include "hypervisor/peer_messages.h"
 #include "hypervisor/shape.h"
 #include "migration/allowance.h"
@@ -32,6 +33,7 @@ Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queu
     : host_(host),
       attempt_(record.attempt().number()),
       lineage_(record.lineage()),
+      is_real_guest_(hypervisor::is_real_guest(record.spec())),
       migration_(record.attempt().migration()),
       destination_(record.attempt().destination()),
       state_size_(hypervisor::state_size(record.spec())),
@@ -138,6 +140,7 @@ void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
       }
       return;
     case peer::Frame::kTurn:
+      claim_time_ = from_us(std::min(frame.turn().claim_us(), to_us(limits_.deadline)));
       if (turn_ && turn_->number == frame.turn().number())
         turn_ = {turn_->number, now, from_us(frame.turn().queue_us()), from_us(frame.turn().lateness_us())};
       return;
@@ -187,9 +190,7 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   // A queue that TCP flows keep grows by nearly half between one backing off and the next. The grant does not meet one
   // on the way back.
   const Duration growth = (met - flow_.distance - flow_.return_queue) / 2;
-  // Such a destination makes the same calls to the storage as this host just has.
-  const Duration claim = receiver_.claims_first() ? claim_took_.value_or(Duration{}) : Duration{};
-  const Duration trip = known + growth + Situation::kWakeUps + claim;
+  const Duration trip = known + growth + Situation::kWakeUps + claim_time_;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
   const Duration starved = std::min(3 * stall(), limits_.pause_budget / 2);
   give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 5, trip + starved) + devices_.resume_time()));
@@ -343,9 +344,7 @@ void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions
   if (attempt.unwanted() && stage_ < Stage::kPausing) end(destination_cordoned(attempt.destination()), actions);
 }
 
-void Source::on_claim(Time now, bool shared, const std::string& obstacle) {
-  if (wants_claim_) claim_wanted_at_ = std::min(claim_wanted_at_, now);
-  if (shared && !claim_took_) claim_took_ = now - claim_wanted_at_;
+void Source::on_claim(bool shared, const std::string& obstacle) {
   claimed_ = shared;
   claim_obstacle_ = obstacle;
 }
@@ -460,6 +459,7 @@ std::string Source::waiting_for(const Situation& situation) const {
                        interruption_->why);
   }
   if (!claim_obstacle_.empty()) return claim_obstacle_;
+  if (claim_is_too_slow_) return describe_slow_claim();
   if (convergence_.awaits_arming()) return "waiting for the store to record the attempt before the guest is throttled";
   if (std::string obstacle = convergence_.obstacle(situation); !obstacle.empty()) return obstacle;
   if (awaits_voters_) return "waiting for most of the store's voters to hear of the attempt; see `baton cluster show`";

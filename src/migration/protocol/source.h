@@ -34,7 +34,7 @@ class Source {
   void on_record(const cluster::Attempt& attempt, bool pause_held, Actions& actions);
   void on_record_closed(Time now, Actions& actions);
   // Whether the VM's newest claim names both ends, without which it does not pause; and any obstacle to that.
-  void on_claim(Time now, bool shared, const std::string& obstacle);
+  void on_claim(bool shared, const std::string& obstacle);
   // It has given up, and the record says that the VM stays here.
   void on_refused(Time now);
   void on_process_lost(Actions& actions);
@@ -142,6 +142,7 @@ class Source {
   void finish(Time now, Actions& actions);
   Time repeat_grant(Time now, Actions& actions);
 
+  std::string describe_slow_claim() const;
   void give_turn_back(Actions& actions);
   void end(cluster::Ending ending, Actions& actions);
   void end_for_lost_link(const std::string& why, Actions& actions);
@@ -154,6 +155,7 @@ class Source {
   const HostFacts& host_;
   AttemptNumber attempt_;
   uint64_t lineage_;
+  bool is_real_guest_;
   std::string migration_;
   HostName destination_;
   Bytes state_size_;
@@ -182,8 +184,9 @@ class Source {
   bool wants_claim_ = false;
   bool claimed_ = false;
   std::string claim_obstacle_;
-  Time claim_wanted_at_ = kNever;
-  std::optional<Duration> claim_took_;
+  // What the destination needs for its claim in the pause, as of its latest turn; and whether that was too long.
+  Duration claim_time_{};
+  bool claim_is_too_slow_ = false;
   // The destination's process, as a claim names it.
   claims::Holder receiver_;
   // The link is down, or the destination or the record has said that the attempt is off.

@@ -18,6 +18,8 @@ constexpr int kLatenessesInABudget = 5;
 constexpr Duration kLongestPostponement = 3s;
 // An attempt that only waits is woken by what it waits for. It is looked at this seldom, for its deadline's sake.
 constexpr int kTicksWhileWaiting = 10;
+// A destination has measured its storage again by then.
+constexpr Duration kWaitForFasterStorage = 1s;
 
 // Late hosts answer pings late, which lengthens the prediction. That part of it is no work that the pause has to do,
 // and must not use up the margin that is kept for those very stalls.
@@ -133,6 +135,7 @@ Time Source::offer(const Situation& situation, Actions& actions) {
     peer::Offer& offer = *actions.to_peer(attempt_).mutable_offer();
     offer.set_resumable(readiness_->dialect() == Dialect::kReusable);
     offer.set_lineage(lineage_);
+    offer.set_allows_claiming_first(is_real_guest_);
     repeat_after_ = std::clamp<Duration>(2 * repeat_after_, host_.tick / 16, 2 * host_.tick);
     repeat_at_ = situation.now + repeat_after_;
   }
@@ -167,6 +170,11 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
     verdict = failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
                             fmt::format("time ran out after {}: {}", to_string(situation.age), claim_obstacle_),
                             "see \"A VM waits for its claim\" in the runbook");
+  }
+  if (is_late && claim_is_too_slow_) {
+    verdict = failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                            fmt::format("time ran out after {}: {}", to_string(situation.age), describe_slow_claim()),
+                            "check that host's mount of the shared storage, or allow a longer pause");
   }
   if (verdict) {
     end(std::move(*verdict), actions);
@@ -226,6 +234,13 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
   demand_.clear_path_until = *turn_->granted_at + host_.tick;
   const bool clearing = !flow_.path_is_clear && situation.now - *turn_->granted_at < host_.tick * 3 / 4;
   if (!gate_open || !flow_.room_to_pause || clearing) return situation.now + host_.tick / 16;
+  // The prediction leaves a fifth of the budget spare, and a claim may have half of that.
+  const Duration excess = claim_time_ - limits_.pause_budget / 10;
+  claim_is_too_slow_ = excess > Duration::zero() && !situation.fits(situation.predicted_pause() + excess);
+  if (claim_is_too_slow_) {
+    give_turn_back(actions);
+    return no_pause_before_ = situation.now + kWaitForFasterStorage;
+  }
   if (situation.predicted_pause() > scaled(limits_.allowance - guest_lost(), 0.8)) {
     end(out_of_allowance(situation), actions);
     return kNever;
@@ -298,6 +313,11 @@ Duration Source::margin_for_a_stall(const Situation& situation) const {
   // Hosts that are known to be late may well stall twice more.
   const Duration most = limits_.pause_budget / 3 + std::min(stall(), limits_.pause_budget / kLatenessesInABudget);
   return std::clamp(spare, Duration::zero(), most);
+}
+
+std::string Source::describe_slow_claim() const {
+  return fmt::format("{} takes {} to write a claim to the shared storage, which a pause of {} has no time for",
+                     destination_.value, to_string(claim_time_), to_string(limits_.pause_budget));
 }
 
 void Source::give_turn_back(Actions& actions) {
