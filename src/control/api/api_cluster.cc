@@ -170,7 +170,11 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     if (std::ranges::count(request.etags(), etag_of(*vm, parts.context)) == 0) return has_changed("VM", name);
     cluster::VmRecord record = vm->record;
     const cluster::StorePosition& present = parts.context.store.position();
-    if (!parts.context.is_current(record)) migration::make_current(record, present, parts.context.new_id());
+    if (!parts.context.is_current(record)) {
+      migration::make_current(record, present, parts.context.new_id());
+      // The guest may have been stopped since the start that the backup knows of. Only the storage can say.
+      if (hypervisor::is_real_guest(record.spec())) record.clear_first_epoch();
+    }
     record.set_timeline(present.timeline());
     record.clear_newly_placed();
     record.set_adoption(parts.context.new_id());

@@ -1,6 +1,7 @@
 // Judges a VM again whenever its record or its owner's changes.
 #include "control/status/down_vms.h"
 
+#include "control/migrations/recovery.h"
 #include "migration/ownership/record.h"
 
 namespace baton::control {
@@ -31,7 +32,7 @@ void DownVms::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*re
 
 void DownVms::judge(const Vm& vm) {
   const std::optional<Cause> cause = cause_for(vm);
-  const bool at_rest = !cause && !vm.record.deleting() && vm.record.migration().empty();
+  const bool at_rest = !cause && should_run(vm.record) && vm.record.migration().empty();
   at_rest ? void(not_at_rest_.erase(vm.name)) : void(not_at_rest_.insert(vm.name));
   update(vm.name, cause);
 }
