@@ -14,5 +14,4 @@ folder would have been lost with the host, and would not have reached the source
 like a crash.
 
 **A bug in the fix.** After a restore, a crash just as the guest was being started made the old end file count again (`started-guest-stays-off-after-a-restore`, from an
-independent test). An end from another lineage now counts only until a host takes an epoch. If that host is fenced before it has written its claim, the guest is
-`stopped` again, and must be started once more.
+independent test). An end from another lineage now counts only from `vm recover` until the record hears of a stop or a start.

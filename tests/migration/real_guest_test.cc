@@ -212,7 +212,7 @@ TEST(SwitchedOffGuest, BootsAgainOnlyIfItWasStartedSince) {
     return host.record_is("owner: 'a' " + fields);
   };
   EXPECT_THAT(on_record("first_epoch: 4 epoch: 5 epoch_run: 1"), ElementsAre("store POWERED_OFF"));
-  EXPECT_THAT(on_record("first_epoch: 2 epoch: 3 lineage: 9"), ElementsAre("store POWERED_OFF"));
+  EXPECT_THAT(on_record("first_epoch: 0 epoch: 3 lineage: 9"), ElementsAre("store POWERED_OFF"));
   EXPECT_THAT(on_record("first_epoch: 6 epoch: 6"), ElementsAre("store RECOVER"));
   EXPECT_THAT(on_record("first_epoch: 6 epoch: 7 epoch_run: 1"), ElementsAre("store RECOVER"));
   EXPECT_THAT(on_record("first_epoch: 4 epoch: 4 lineage: 9"), ElementsAre("store RECOVER"));

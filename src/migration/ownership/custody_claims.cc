@@ -93,8 +93,8 @@ bool Custody::has_unrecorded_stop() const {
   if (!last || last->vm_id() != record().id()) return false;
   const bool is_adopted = record().has_adopted() && last->lineage() == record().adopted().lineage();
   if (last->lineage() == record().lineage() || is_adopted) return last->epoch() > record().first_epoch();
-  // Epochs from before a restore say nothing. The stop holds unless an operator has asked for a boot, or one has begun.
-  return record().epoch() > record().first_epoch() && record().epoch_run() == 0;
+  // Epochs from before a restore say nothing. `vm recover` leaves this at 0, until the guest is stopped or started.
+  return record().first_epoch() == 0;
 }
 
 // The storage hears of each step before the store does. So a host that acts on a right record is never refused.
