@@ -12,3 +12,6 @@ folder would have been lost with the host, and would not have reached the source
 
 **What is left.** If a guest powers off while its agent is down or has no storage, and `baton-qemu` or the host then dies, that still looks
 like a crash.
+
+**A bug in the fix.** After a restore, a crash just as the guest was being started made the old end file count again (`started-guest-stays-off-after-a-restore`, from an
+independent test). An end from another lineage now counts only from `vm recover` until the record hears of a stop or a start.
