@@ -147,6 +147,19 @@ TEST(RestartVm, ElsewhereIsRefusedFromTheMomentThatTheVotersAreLost) {
   EXPECT_TRUE(site.change(&Api::restart_vm, site.request(3, /*elsewhere=*/false)).ok());
 }
 
+TEST(RestartVm, AVmThatCrashesOnACordonedHostStaysThereWhileTheVotersAreAway) {
+  Restarting site(fleet_of(4));
+  site.world.run_for(20s);
+  ASSERT_TRUE(site.change(&Api::cordon_hosts, "selector { hosts: 'host-3' } reason: 'r'").ok());
+  for (const size_t voter : {0, 1}) site.strike("pause_agent", voter);
+  site.world.run_for(10s);
+  const uint64_t epoch = site.vm(3).epoch();
+  site.strike("kill_vm", 3);
+  site.world.run_for(5s);
+  EXPECT_GT(site.vm(3).epoch(), epoch);
+  EXPECT_EQ(site.checkers.copies.running_on(vm_name(3)), HostName{"host-3"});
+}
+
 TEST(RestartVm, OfTwoCallsToTwoControllersForOneSlotOneIsRefused) {
   Restarting site(short_of_room());
   ASSERT_TRUE(site.change(&Api::cordon_hosts, "selector { hosts: ['host-0', 'host-1'] } reason: 'r'").ok());
