@@ -36,12 +36,14 @@ A rename ends in `vm adopt`, which takes the same path. `tests/control/restored_
 
 ## What it costs
 
-- A restart takes 0.1 to 0.9 s longer to be accepted, by the controller's timers. It is refused after 6 s if a host is silent, as one that a controller of 0.2.0 serves is.
+- A restart takes 0.1 to 0.3 s longer to be accepted, going by the controller's timers, and 2 s while a controller of 0.2.0 runs. It is refused after 6 s if a host is silent.
+- A cut comes a second later, once the destinations have answered.
 - A guest that was stopped at the backup, and was started and died since, is `stopped` after `vm recover`. An operator starts it.
 - An order to stop that no host had carried out is lost with a restore or an adoption, and the guest runs on.
 - A stopped guest may stay on a fenced host while another host is unreachable and room is short.
 
 ## What is left
 
-Agents of 0.2.0 cannot be asked about their storage. A mount or a voter can fail just after its answer. A VM that crashes on a cordoned host, and the brake on
-power cuts, go by what the controller already knows: the voters' reachability, which is seconds old, and nothing of the destination's mount. In both cases the VM is down already.
+Agents of 0.2.0 cannot be asked about their storage, nor can hosts that a controller of 0.2.0 serves. A mount or a voter can fail just after its answer. An image is only
+looked for, and not checked. A VM that crashes on a cordoned host goes by the voters' reachability, which is seconds old. Neither it nor a VM of a fenced host has its
+destination's mount tried first, so it may lose 20 s there. In both cases the VM is down already.

@@ -7,4 +7,4 @@ Reading found that a stopped guest was never moved aside either, so a VM could s
 
 **Fix.** A stopped guest gets only the room that would be left if every VM of a fenced or unreachable host had been placed. It may be moved aside like any VM.
 
-**Test.** The script of this name, and the last two tests of `tests/qemu/test_orders.py`.
+**Test.** The script of this name; `moving-a-stopped-guest-off-a-dead-host-takes-the-last-room`, by which an independent test broke the first fix; and the last two tests of `tests/qemu/test_orders.py`.

@@ -1,6 +1,7 @@
 // Makes the read with which a start begins. That also fails where the host could not write.
 #include "host/storage_prober.h"
 
+#include "qemu/settings/settings.h"
 #include "storage/claim_files.h"
 
 namespace baton::host {
@@ -8,18 +9,38 @@ namespace {
 
 constexpr size_t kMostReads = 64;
 
+std::vector<std::string> images_of(const v1::QemuSettings& settings) {
+  std::vector<std::string> images{settings.kernel(), settings.initrd()};
+  for (const v1::QemuDisk& disk : settings.disks()) images.push_back(disk.image());
+  std::erase(images, "");
+  return images;
+}
+
 }  // namespace
 
-void StorageProber::probe(const cluster::StorageProbe& question) {
+void StorageProber::probe(const cluster::StorageProbe& question, const v1::VmSpec& spec) {
   if (!registry_.error().empty()) return answer(question, registry_.error());
   if (!registry_.registered() || !is_valid_name(question.vm())) return;
   if (reading_.size() == kMostReads || !reading_.insert(question.vm()).second) return;
-  auto on_result = [this, question](const storage::Result& result) {
-    reading_.erase(question.vm());
-    answer(question, result.error);
+  auto on_result = [this, question, images = images_of(spec.qemu())](const storage::Result& result) {
+    go_on(question, result.error, images);
   };
   registry_.storage().read_newest(storage::claims_folder(VmName{question.vm()}), 0,
                                   lifetime_.guard(std::move(on_result)));
+}
+
+void StorageProber::go_on(const cluster::StorageProbe& question, const std::string& error,
+                          std::vector<std::string> images) {
+  if (!error.empty() || images.empty()) {
+    reading_.erase(question.vm());
+    return answer(question, error);
+  }
+  const std::string path = fmt::format("{}/{}", qemu::kImageFolder, images.back());
+  images.pop_back();
+  auto on_result = [this, question, path, images = std::move(images)](const storage::Result& result) {
+    go_on(question, result.status == storage::Result::Status::kAbsent ? path + " is missing" : result.error, images);
+  };
+  registry_.storage().look_for(path, lifetime_.guard(std::move(on_result)));
 }
 
 void StorageProber::answer(const cluster::StorageProbe& question, const std::string& error) {

@@ -1,4 +1,4 @@
-// Tells a controller whether this host could claim a VM on the shared storage now.
+// Tells a controller whether this host could claim a VM on the shared storage now, and would find its images there.
 #pragma once
 
 #include "baton/cluster.pb.h"
@@ -12,9 +12,11 @@ class StorageProber {
       : registry_(registry), send_(std::move(send)) {}
 
   // The answer rests on a read that began after the question came. It may not come, so the controller asks again.
-  void probe(const cluster::StorageProbe& question);
+  // `spec` is empty unless this host has the VM.
+  void probe(const cluster::StorageProbe& question, const v1::VmSpec& spec);
 
  private:
+  void go_on(const cluster::StorageProbe& question, const std::string& error, std::vector<std::string> images);
   void answer(const cluster::StorageProbe& question, const std::string& error);
 
   const storage::Registry& registry_;

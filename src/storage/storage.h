@@ -41,6 +41,8 @@ class Storage {
   // durable. Missing folders are created.
   virtual void create(std::string path, std::string content, Done done) = 0;
   virtual void read(std::string path, Done done) = 0;
+  // For an operator's file, such as an image, which may be large or behind a link. The answer need have no content.
+  virtual void look_for(std::string path, Done done) { read(std::move(path), std::move(done)); }
   // The folder's files are named 1, 2, 3 and so on, with no gap; other names do not count. Reads the last. File `known`
   // exists, unless that is 0, so a search may begin there. A folder that is missing or has no such file gives kAbsent.
   // If `known` is 0 it also fails where this host could not create a file, since a host takes a VM on after that read.

@@ -18,6 +18,13 @@ class RecordTest : public testing::Test {
   cluster::VmRecord record = parse<cluster::VmRecord>("owner: 'a' epoch: 5 last_attempt: 2");
 };
 
+TEST_F(RecordTest, OnlyARealGuestCanBeReportedAsPoweredOff) {
+  record.clear_attempt();
+  EXPECT_FALSE(change("a", "kind: POWERED_OFF epoch: 5"));
+  record.mutable_spec()->set_backend("qemu");
+  EXPECT_TRUE(change("a", "kind: POWERED_OFF epoch: 5"));
+}
+
 TEST_F(RecordTest, AClaimMovesTheVmAndLeavesTheSourceToCleanUp) {
   EXPECT_FALSE(change("b", "kind: CLAIM attempt: 3"));
   EXPECT_TRUE(change("a", "kind: ARM attempt: 3"));

@@ -3,7 +3,7 @@
 import pytest
 from support.certificates import issue
 from support.cluster import SMALL, eventually
-from support.real_guests import Guest, fill_with_images
+from support.real_guests import Guest, fill_with_images, qemu_img
 from support.store import await_position_on_disk, copy_store, latest_restore, restore, roll_store_back, stop
 
 
@@ -94,6 +94,18 @@ def test_a_guest_that_is_shutting_down_is_not_restarted(cluster):
     cluster.run("vm", "stop", "db", "--no-wait")
     assert "shutting down" in cluster.run("vm", "restart", "db", "--no-wait", status=4).stderr
     assert guest.stat().boot == boot
+
+
+def test_a_guest_whose_disk_has_been_renamed_is_not_restarted(cluster, images):
+    qemu_img("create", images / "data.raw", "8M")
+    guest = Guest(cluster, "db", "--disk", "data.raw")
+    processes = guest.qemu_pids()
+    renamed = (images / "data.raw").rename(images / "old.raw")
+    for flags in ((), ("--elsewhere",)):
+        assert "data.raw is missing" in cluster.run("vm", "restart", "db", "--no-wait", *flags, status=4).stderr
+    assert guest.qemu_pids() == processes
+    renamed.rename(images / "data.raw")
+    cluster.run("vm", "restart", "db", "--elsewhere")
 
 
 def test_a_repeated_stop_or_start_changes_nothing_and_answers_at_once(cluster):

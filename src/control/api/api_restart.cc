@@ -30,8 +30,8 @@ class Inquiry {
     if (!probe.answered)
       return wait_or_refuse(fmt::format("host {}, or its shared storage, does not answer", host.name));
     if (probe.message.error().empty()) return absl::OkStatus();
-    return left_running(vm_,
-                        fmt::format("host {} cannot use the shared storage: {}", host.name, probe.message.error()));
+    return left_running(
+        vm_, fmt::format("host {} has trouble with the shared storage: {}", host.name, probe.message.error()));
   }
 
   absl::Status check_voters() {
@@ -117,20 +117,25 @@ absl::StatusOr<Calls::Write> plan_restart(Parts& parts, const v1::RestartVmReque
   if (!vm) return no_such_vm(name, context);
   if (absl::Status status = check_restartable(parts, *vm, request.elsewhere()); !status.ok()) return status;
   if (request.etag() != etag_of(*vm, context)) return has_changed("VM", name);
-  // Wherever the next process starts, the storage must first hear from this host that the last has ended.
-  if (absl::Status status = inquiry.check_storage_of(*vm->owner); !status.ok()) return status;
-
   cluster::VmRecord record = vm->record;
   migration::withdraw_restart(record);
   record.set_restart_epoch(record.epoch());
+
+  // Wherever the next process starts, the storage must first hear from this host that the last has ended.
+  absl::Status status = inquiry.check_storage_of(*vm->owner);
+  absl::StatusOr<const Host*> destination = vm->owner;
+  if (request.elsewhere()) {
+    status.Update(inquiry.check_voters());
+    destination = inquiry.find_destination(wish_to_recover(record, context));
+    status.Update(destination.status());
+  }
+  if (!status.ok()) return status;
+
   Calls::Write write{.transaction = {.conditions = {context.store.in_this_timeline()}},
                      .names = {name},
                      .vm_ids = {record.id()},
                      .ended = present_process_of(record)};
   if (request.elsewhere()) {
-    if (absl::Status status = inquiry.check_voters(); !status.ok()) return status;
-    const absl::StatusOr<const Host*> destination = inquiry.find_destination(wish_to_recover(record, context));
-    if (!destination.ok()) return destination.status();
     record.set_restart_elsewhere(true);
     record.set_restart_host((*destination)->name);
     write.detail = "elsewhere";

@@ -165,6 +165,7 @@ void Membership::beat() {
   record.set_started(started_);
   record.set_instance(context_.options.instance);
   record.set_keeps_policies(true);
+  record.set_relays_storage_probes(true);
   size_t bytes = 0;
   for (auto& [host, heartbeat] : std::exchange(unsent_, {})) {
     const size_t size = host.size() + heartbeat.ByteSizeLong();

@@ -281,11 +281,11 @@ void Planner::review(const Vm& vm, bool redirect) {
   write(vm, std::move(course), std::move(transaction));
 }
 
-// A stopped guest of a fenced host gets only the room that the VMs which are down would leave. The order of reviews
+// A stopped guest of a lost host gets only the room that the VMs which are down would leave. The order of reviews
 // does not see to that, since their hosts may not be fenced yet, or their writes may have failed.
 void Planner::advance_in_turn(const Vm& vm, Course& course, bool may_start) {
   RecoveryRehearsal rehearsal(context_, placement_);
-  const bool goes_last = vm.owner->record.fenced() && vm.record.power() != cluster::VmRecord::ON;
+  const bool goes_last = !vm.owner->up() && !vm.record.deleting() && vm.record.power() != cluster::VmRecord::ON;
   if (goes_last && placement_.choose(wish_to_recover(vm.record, context_)).host) {
     rehearsal.place_vms_of(context_.fleet.fenced_hosts());
     rehearsal.place_vms_of(context_.fleet.unreachable_hosts());

@@ -27,7 +27,7 @@ std::string obstacle_to_new_owner(const cluster::VmRecord& record, const Context
   return wait_to_start_elsewhere(record, context);
 }
 
-bool RecoveryRehearsal::place_vms_of(const Names& hosts) {
+bool RecoveryRehearsal::place_vms_of(const Names& hosts, const HostFilter& will_do) {
   const Fleet& fleet = context_.fleet;
   std::map<std::pair<int32_t, std::string>, const Vm*> in_order;
   for (const std::string& name : hosts) {
@@ -38,7 +38,7 @@ bool RecoveryRehearsal::place_vms_of(const Names& hosts) {
   }
   std::vector<const Vm*> waiting;
   for (const auto& [rank, vm] : in_order) {
-    if (!place(*vm, wish_to_recover(vm->record, context_))) waiting.push_back(vm);
+    if (!place(*vm, wish_to_recover(vm->record, context_), will_do)) waiting.push_back(vm);
   }
   if (waiting.empty()) return true;
 
@@ -52,15 +52,16 @@ bool RecoveryRehearsal::place_vms_of(const Names& hosts) {
     cluster::VmRecord settled = vm->record;
     settled.clear_attempt();
     migration::withdraw_restart(settled);
-    return place(*vm, wish_to_recover(settled, context_));
+    return place(*vm, wish_to_recover(settled, context_), will_do);
   });
   return waiting.empty();
 }
 
-bool RecoveryRehearsal::place(const Vm& vm, Wish wish) {
+bool RecoveryRehearsal::place(const Vm& vm, Wish wish, const HostFilter& will_do) {
   const std::string& group = vm.record.policy().group();
   for (const auto& [rival, host] : groups_[group]) wish.rivals.add(*rival, *host, /*stays=*/true);
   const Host* host = placement_.choose(wish).host;
+  for (; host && !will_do(*host, vm); host = placement_.choose(wish).host) wish.excluded.push_back(host->name);
   if (!host) return false;
   trial_.take(*host, vm.resources);
   if (!group.empty()) groups_[group].emplace_back(&vm, host);

@@ -23,11 +23,14 @@ class RecoveryRehearsal {
   RecoveryRehearsal(const Context& context, Placement& placement)
       : context_(context), placement_(placement), trial_(placement) {}
 
-  // Returns whether every VM of these hosts that should run has found room.
-  bool place_vms_of(const Names& hosts);
+  using HostFilter = std::function<bool(const Host&, const Vm&)>;
+
+  // Returns whether every VM of these hosts that should run has found room, on a host that `will_do`.
+  bool place_vms_of(
+      const Names& hosts, const HostFilter& will_do = [](const Host&, const Vm&) { return true; });
 
  private:
-  bool place(const Vm& vm, Wish wish);
+  bool place(const Vm& vm, Wish wish, const HostFilter& will_do);
 
   const Context& context_;
   const Placement& placement_;

@@ -3,7 +3,6 @@
 
 #include <fmt/core.h>
 
-#include "control/migrations/recovery.h"
 #include "migration/ownership/record.h"
 
 namespace baton::control {
@@ -16,6 +15,9 @@ constexpr size_t kHostsForEachSilentOne = 1000;
 constexpr Duration kWatchEvery = 1s;
 // As long as it takes a controller to be out of touch.
 constexpr Duration kLongestGap = 4s;
+// A host has this long to say that it can use the storage, and its word counts until the second has passed.
+constexpr Duration kTimeToProbe = 5s;
+constexpr Duration kProbeLasts = 15s;
 
 }  // namespace
 
@@ -45,6 +47,9 @@ void Brakes::watch_control_plane() {
   const Time now = context_.now();
   if (watched_at_ < now - kLongestGap || helpers_.barrier.out_of_touch()) steady_since_ = now;
   watched_at_ = helpers_.membership.planning() ? now : Time::min();
+  std::erase_if(storage_checks_, [&](const auto& entry) {
+    return !helpers_.membership.planning() || entry.second.used_at < now - kProbeLasts;
+  });
   if (helpers_.membership.planning()) alarm_.ring_within(kWatchEvery);
 }
 
@@ -108,6 +113,36 @@ std::optional<PowerHold> Brakes::on_resuming_vms_of(const Host& host) const {
     if (!why.empty())
       return PowerHold{v1::HostPower::VMS_COULD_NOT_RESUME, "its VMs could not start elsewhere: " + why};
   }
+  if (has_room_for_vms_of(host, [](const Host&, const Vm&) { return true; })) return std::nullopt;
+  return PowerHold{v1::HostPower::VMS_COULD_NOT_RESUME,
+                   "the other hosts have no room for all its VMs; add or free some"};
+}
+
+std::optional<PowerHold> Brakes::on_storage_for_vms_of(const Host& host) {
+  bool awaits_answer = false;
+  const auto has_storage = [&](const Host& next, const Vm& vm) {
+    const StorageCheck& check = check_storage(next, vm);
+    awaits_answer |= !check.failed && !check.probe->answered;
+    return !check.failed;
+  };
+  if (has_room_for_vms_of(host, has_storage)) return awaits_answer ? std::optional{PowerHold{}} : std::nullopt;
+  return PowerHold{v1::HostPower::VMS_COULD_NOT_RESUME,
+                   "the hosts that have room for its VMs cannot use the shared storage; mend their mounts"};
+}
+
+const Brakes::StorageCheck& Brakes::check_storage(const Host& host, const Vm& vm) {
+  StorageCheck& check = storage_checks_[&host];
+  check.used_at = context_.now();
+  if (const auto& probe = check.probe) {
+    const Duration age = context_.now() - probe->asked_at;
+    check.failed = probe->answered ? !probe->message.error().empty() : check.failed || age > kTimeToProbe;
+    if (age <= (check.failed ? kTimeToProbe : kProbeLasts)) return check;
+  }
+  check.probe = helpers_.storage_probes.ask(host.name, vm.name);
+  return check;
+}
+
+bool Brakes::has_room_for_vms_of(const Host& host, const RecoveryRehearsal::HostFilter& will_do) const {
   // Hosts that read as off need no cut, so their VMs may well be placed first.
   Names ahead = context_.fleet.fenced_hosts();
   for (const std::string& name : context_.fleet.unreachable_hosts()) {
@@ -115,9 +150,7 @@ std::optional<PowerHold> Brakes::on_resuming_vms_of(const Host& host) const {
   }
   RecoveryRehearsal rehearsal(context_, helpers_.placement);
   rehearsal.place_vms_of(ahead);
-  if (rehearsal.place_vms_of({host.name})) return std::nullopt;
-  return PowerHold{v1::HostPower::VMS_COULD_NOT_RESUME,
-                   "the other hosts have no room for all its VMs; add or free some"};
+  return rehearsal.place_vms_of({host.name}, will_do);
 }
 
 }  // namespace baton::control

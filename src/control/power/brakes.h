@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "control/hosts/quorum.h"
-#include "control/placement/placement.h"
+#include "control/migrations/recovery.h"
+#include "control/migrations/storage_probes.h"
 #include "control/power/table.h"
 
 namespace baton::control {
@@ -27,6 +27,7 @@ class Brakes {
     const Barrier& barrier;
     const Quorum& quorum;
     Placement& placement;
+    StorageProbes& storage_probes;
   };
 
   Brakes(Context& context, const PowerTable& table, Helpers helpers);
@@ -40,8 +41,20 @@ class Brakes {
   Time last_return() const { return last_return_; }
   // All but the partition.
   std::optional<PowerHold> on_cutting(const Host& host) const;
+  // For a cut that nothing else holds back, since it asks the hosts that would get the VMs whether they can use the
+  // storage. While their answers are only on their way, the hold is empty.
+  std::optional<PowerHold> on_storage_for_vms_of(const Host& host);
 
  private:
+  struct StorageCheck {
+    std::shared_ptr<const StorageProbes::Probe> probe;
+    // The latest probe to have had its time has failed.
+    bool failed = false;
+    Time used_at;
+  };
+
+  const StorageCheck& check_storage(const Host& host, const Vm& vm);
+  bool has_room_for_vms_of(const Host& host, const RecoveryRehearsal::HostFilter& will_do) const;
   void watch_control_plane();
   std::optional<PowerHold> on_resuming_vms_of(const Host& host) const;
 
@@ -51,6 +64,7 @@ class Brakes {
   // Each with the rack that it was in.
   std::map<std::string, std::string> unexplained_;
   Index unexplained_by_rack_;
+  std::map<const Host*, StorageCheck> storage_checks_;
   Time last_return_ = Time::min();
   // Since then this controller has been the planner, running, and in touch with the store.
   Time steady_since_;

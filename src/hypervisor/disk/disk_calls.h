@@ -30,6 +30,7 @@ struct DiskCall {
     kStorageCreate,
     kStorageRead,
     kStorageReadNewest,
+    kStorageLookFor,
   };
 
   Kind kind = kRelease;

@@ -28,11 +28,13 @@ storage::Result use_storage(const DiskCall& call, std::string_view given) try {
     given = given.substr(word.size() + 1);
     return word;
   };
-  const storage::Folder folder(take());
+  const fs::path root = take();
+  const storage::Folder folder(root);
   const ClusterId cluster{take()};
   fs::path path = take();
   if (call.kind != DiskCall::kStorageRead || path != storage::kClusterIdFile) folder.require(cluster);
   if (call.kind == DiskCall::kStorageCreate) return {folder.create(path, given) ? kOk : kExists};
+  if (call.kind == DiskCall::kStorageLookFor) return {fs::is_regular_file(root / path) ? kOk : kAbsent};
 
   uint64_t number = 0;
   if (call.kind == DiskCall::kStorageReadNewest) {
@@ -95,6 +97,7 @@ class Server {
       case DiskCall::kStorageCreate:
       case DiskCall::kStorageRead:
       case DiskCall::kStorageReadNewest:
+      case DiskCall::kStorageLookFor:
         result = to_bytes(use_storage(call, given));
         return true;
     }

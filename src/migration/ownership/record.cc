@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "hypervisor/backends.h"
 #include "migration/ending.h"
 
 namespace baton::migration {
@@ -172,6 +173,8 @@ bool start_failed(VmRecord& record, const HostName& host, RunNumber run, const C
 
 // Its next process is a boot that an operator asked for, and no restart.
 bool powered_off(VmRecord& record, const HostName& host, const Change& change) {
+  // Nobody could start a simulated VM again.
+  if (!hypervisor::is_real_guest(record.spec())) return false;
   if (!host.is(record.owner()) || record.has_attempt() || record.epoch() != change.epoch()) return false;
   raise_epoch(record, host, RunNumber{});
   record.set_first_epoch(record.epoch());

@@ -117,6 +117,10 @@ void FolderStorage::read(std::string path, Done done) {
   call({DiskCall::kStorageRead}, path, "", std::move(done));
 }
 
+void FolderStorage::look_for(std::string path, Done done) {
+  call({DiskCall::kStorageLookFor}, path, "", std::move(done));
+}
+
 void FolderStorage::read_newest(std::string folder, uint64_t known, Done done) {
   call({.kind = DiskCall::kStorageReadNewest, .number = known}, folder, "", std::move(done));
 }

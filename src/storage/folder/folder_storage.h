@@ -30,6 +30,7 @@ class FolderStorage final : public Storage {
 
   void create(std::string path, std::string content, Done done) override;
   void read(std::string path, Done done) override;
+  void look_for(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
 
  private:

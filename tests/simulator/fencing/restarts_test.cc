@@ -62,36 +62,44 @@ TEST(Restarts, AHostIsNotCutForRoomThatAHostWhichIsOffWillTake) {
   EXPECT_THAT(site.grid.cuts_sent, testing::IsEmpty());
 }
 
-// In order of name, the large VM takes the one host that it fits. The planner places the urgent one first.
+// The planner places the urgent VM first, on the emptiest host. The other VM's group leaves it no host but that.
 TEST(Restarts, AHostIsCutOnlyIfItsVmsFitInThePlannersOrder) {
-  Scenario scenario = fleet_of(4);
+  Scenario scenario = fleet_of(3, 1, /*slots=*/2);
+  scenario.fleet.hosts[1].slots = 1;
   scenario.vms.clear();
-  for (size_t host = 0; const Bytes memory : {8_MiB, 4_MiB, 2_MiB, 1_MiB}) scenario.fleet.hosts[host++].memory = memory;
-  scenario.add_vm(host_name(0), 4_MiB);
+  for (const size_t host : {0, 2}) scenario.add_vm(host_name(host), 1_MiB).policy.set_group("db");
   scenario.add_vm(host_name(0), 1_MiB).policy.set_priority(5);
-  for (const size_t host : {2, 3}) scenario.add_vm(host_name(host), 1_MiB);
   Site site(scenario);
   site.strike("pause", 0);
   site.world.run_for(4 * Site::kWait);
-  if (site.grid.cuts_sent.empty()) {
-    EXPECT_EQ(site.hold_on(0), v1::HostPower::VMS_COULD_NOT_RESUME);
-  } else {
-    EXPECT_TRUE(site.has_moved(0) && site.has_moved(1));
-  }
+  EXPECT_THAT(site.grid.cuts_sent, testing::IsEmpty());
+  EXPECT_EQ(site.hold_on(0), v1::HostPower::VMS_COULD_NOT_RESUME);
 }
 
 TEST(Restarts, AHostIsNotCutForRoomOnACordonedDestination) {
   Scenario scenario = short_of_room();
-  scenario.vms[0].spec.set_memory_bytes((1024_MiB).count());
-  Site site(scenario);
-  ASSERT_TRUE(site.change(&Api::start_migration, "vm: 'vm-0' settings { deadline_ms: 600000 }").ok());
-  site.world.run_for(2s);
-  site.strike("pause", 0);
-  site.world.run_for(6s);
+  scenario.vms[0].spec.set_memory_bytes((8192_MiB).count());
+  Site site(scenario, "wait_ms: 5000");
+  site.world.run_for(10s);
+  ASSERT_TRUE(site.change(&Api::start_migration, "vm: 'vm-0' settings { deadline_ms: 150000 }").ok());
+  // It is then too late for another attempt, so a cordon does not end this one.
+  site.world.run_for(20s);
   ASSERT_TRUE(site.change(&Api::cordon_hosts, "selector { hosts: 'host-6' } reason: 'firmware'").ok());
+  site.strike("pause", 0);
   site.world.run_for(4 * Site::kWait);
   EXPECT_THAT(site.grid.cuts_sent, testing::IsEmpty());
   EXPECT_EQ(site.hold_on(0), v1::HostPower::VMS_COULD_NOT_RESUME);
+}
+
+TEST(Restarts, AHostIsNotCutUntilTheOnlyRoomHasItsStorageBack) {
+  Site site(short_of_room());
+  const auto mend = site.strike("hang_mount", 6);
+  site.strike("pause", 0);
+  site.world.run_for(4 * Site::kWait);
+  EXPECT_THAT(site.grid.cuts_sent, testing::IsEmpty());
+  EXPECT_EQ(site.hold_on(0), v1::HostPower::VMS_COULD_NOT_RESUME);
+  mend();
+  EXPECT_TRUE(site.moves_within(0, Site::kWait));
 }
 
 // No host is fenced while these run.
@@ -123,7 +131,9 @@ TEST(RestartVm, ItIsRefusedIfTheOwnersMountHasJustHung) {
 }
 
 TEST(RestartVm, ItPassesOverDestinationsWhoseMountsHang) {
-  Restarting site(fleet_of(7, 7));
+  Scenario scenario = fleet_of(7, 7);
+  scenario.add_vm(host_name(6), 1_MiB);
+  Restarting site(scenario);
   for (const size_t host : {0, 4, 5}) site.strike("hang_mount", host);
   for (const char* host : {"host-1", "host-2"})
     ASSERT_TRUE(site.change(&Api::cordon_hosts, fmt::format("selector {{ hosts: '{}' }} reason: 'r'", host)).ok());
