@@ -207,6 +207,7 @@ std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const Secon
     return PowerHold{v1::HostPower::NO_SECOND_OPINION,
                      "no other host can read its beat on the shared storage, so its guests may be running"};
   }
+  if (auto hold = helpers_.brakes.on_storage_for_vms_of(suspect.host)) return hold;
   if (context_.now() < suspect.next_cut) {
     return PowerHold{v1::HostPower::POWER_UNKNOWN,
                      "it still reads on after a cut; cut its power yourself, and fence it"};
