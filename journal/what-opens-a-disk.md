@@ -45,5 +45,6 @@ Refusing every writable file that has two links would have stopped guests whose 
 - No real guest moves on storage whose inode numbers differ between hosts, such as sshfs, or CIFS with `noserverino`.
 - Two `statx` for each image at the start of an attempt, on a thread. The pause makes no call to the storage for this.
 - Readers' records, like owners', outlast their VMs, since no host need be up when a VM is deleted. The index keeps one link for each file that was ever used.
-- Where files have no time of creation, a new image that reuses a deleted one's inode is taken for it, renamed, until the old records are removed; the refusal names them.
-  Two separate file systems of that kind can also have the same inode under the same name, and are then not told apart.
+- Where files have no time of creation, a rename is followed only if the file also bears its last name in an extended attribute. We first went by the inode alone, and an
+  independent test at once had a new image refused as a deleted one; `tests/storage/gluster/moving_guest.py` has that case. With neither, as on NFSv3, a plain rename frees a stopped guest's disk.
+  Two separate file systems without those times can also have the same inode under the same name, and are then not told apart.

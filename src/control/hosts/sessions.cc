@@ -198,7 +198,7 @@ void Sessions::check_position(Session& session, bool may_register) {
   session.outdated = seen.timeline() != 0 && found != Continuity::kKept;
   const bool of_the_past = session.outdated && found == Continuity::kOutdated;
   if (of_the_past && lost_revocations_.restore_from(seen, session.hello.spec().name())) return close(session);
-  if (of_the_past && lost_holds_.restore_from(session.hello)) return close(session);
+  if (of_the_past && listener_.restore_hold_from(session.hello)) return close(session);
   const bool dissents = session.outdated && found == Continuity::kLost;
   session.remembers = seen.timeline() != 0 && !seen.provisional() && !dissents;
   if (!dissents) return admit(session, may_register);
@@ -491,7 +491,7 @@ void Sessions::on_drain(const Drain& drain) {
 // A host hears of its lease at once, since the store may be lost before its next heartbeat.
 void Sessions::on_rollout_step(const Host& host) {
   Session* session = session_of(host.name);
-  if (session && session->rollout_hold != rollout_hold_of(host, context_.fleet)) send(*session, {});
+  if (session && session->rollout_hold != listener_.rollout_hold(host)) send(*session, {});
 }
 
 // Their hosts would find out by themselves, but later.
@@ -542,7 +542,7 @@ void Sessions::send_cap(Session& session) {
 void Sessions::send(Session& session, cluster::ControllerMessage message) {
   const cluster::StorePosition& position = context_.store.position();
   session.remembers |= !context_.awaits_majority() || context_.fleet.quorum().voters().empty();
-  const std::string hold = rollout_hold_of(*session.host, context_.fleet);
+  const std::string hold = listener_.rollout_hold(*session.host);
   const bool hold_changed = std::exchange(session.rollout_hold, hold) != hold;
   if (std::exchange(session.shown, position.revision()) != position.revision() || hold_changed) {
     *message.mutable_position() = position;

@@ -11,7 +11,6 @@
 #include "control/hosts/standbys.h"
 #include "control/hosts/unrecorded.h"
 #include "control/revocations/revocation_list.h"
-#include "control/rollout/holds.h"
 
 namespace baton::control {
 
@@ -45,6 +44,9 @@ class Sessions : public Fleet::Listener {
     virtual void on_storage_probed(const Host& host, const cluster::StorageProbe& answer) = 0;
     // As HostWrites::NextOwner.
     virtual const Host* next_owner(const cluster::VmRecord& record) const = 0;
+    // As in rollout/holds.h.
+    virtual std::string rollout_hold(const Host& host) const = 0;
+    virtual bool restore_hold_from(const cluster::Hello& hello) = 0;
     // Adds what the host should know about sharing the network.
     virtual void add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) = 0;
   };
@@ -161,7 +163,6 @@ class Sessions : public Fleet::Listener {
   UnrecordedLists unrecorded_;
   Standbys standbys_{context_, membership_};
   LostRevocations lost_revocations_{context_};
-  LostHolds lost_holds_{context_};
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;
   Names guests_;

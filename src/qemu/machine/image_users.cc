@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include "base/system_error.h"
 
@@ -16,10 +17,18 @@ constexpr const char* kOwner = ".owner";
 constexpr const char* kReaders = ".readers";
 // No image's name begins with a dot.
 constexpr const char* kIndex = ".files";
+// Where files have no time of creation, a new one may have a deleted one's identity. Only the old one has this
+// attribute, with the name that the index has for it.
+constexpr const char* kLastName = "user.baton.last-name";
 
 // Empty if there is no such link.
 std::string target_of(const fs::path& link) {
   return fs::is_symlink(link) ? fs::read_symlink(link) : "";
+}
+
+bool has_last_name(const ImageFile& image, const std::string& name) {
+  std::string found(name.size(), '\0');
+  return ::getxattr(image.lasting_path().c_str(), kLastName, found.data(), found.size()) >= 0 && found == name;
 }
 
 // Where hosts cannot write, no VM can become an owner, so a reader needs no record.
@@ -81,9 +90,12 @@ std::set<fs::path> ImageUsers::names_of(const ImageFile& image) const {
   std::set<fs::path> names{image.path};
   // A file that is not in the index may have been moved, and a link left in its place.
   if (!is_recorded(image)) names.insert(folder_ / image.name);
-  // If another file has taken its last name, the records there are that file's now.
-  if (const auto last = last_use_of(image); last && is_same_file(identity_at(last->path).value_or(file), file)) {
-    names.insert(last->path);
+  if (const std::optional<LastUse> last = last_use_of(image)) {
+    // If another file has taken its last name, the records there are that file's now.
+    const std::optional<vm::FileIdentity> there = identity_at(last->path);
+    const bool was_renamed =
+        !there && (file.born_ns() != 0 || has_last_name(image, last->path.lexically_relative(folder_)));
+    if (was_renamed || (there && is_same_file(*there, file))) names.insert(last->path);
   }
   if (image.has_hard_links()) add_recorded_names(folder_, file, names);
   return names;
@@ -129,7 +141,11 @@ bool ImageUsers::add_record(const ImageFile& image) const {
 
 void ImageUsers::add_to_index(const ImageFile& image) const {
   const fs::path link = index_of(image);
-  const std::string target = (image.is_qcow2() ? "qcow2:" : "raw:") + image.path.lexically_relative(folder_).string();
+  const std::string name = image.path.lexically_relative(folder_);
+  if (image.identity().born_ns() == 0 && !has_last_name(image, name)) {
+    ::setxattr(image.lasting_path().c_str(), kLastName, name.data(), name.size(), 0);
+  }
+  const std::string target = (image.is_qcow2() ? "qcow2:" : "raw:") + name;
   if (target_of(link) == target) return;
   ::unlink(link.c_str());
   if (make_folder(link.parent_path()) && ::symlink(target.c_str(), link.c_str()) == 0) return;

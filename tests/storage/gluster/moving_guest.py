@@ -24,3 +24,12 @@ with FleetOnGluster("--images", TOP / "unused") as fleet:
     assert "no longer the file" in fleet.run(*MIGRATE, check=False, timeout=300).stdout
     os.rename(images / "kept.raw", images / "db.raw")
     fleet.run(*MIGRATE, timeout=300)
+
+    # These files have no times of creation. A renamed disk is still known, and a reused inode misleads nobody.
+    fleet.run("vm", "delete", "db")
+    os.rename(images / "db.raw", images / "renamed.raw")
+    thief = fleet.run("vm", "create", "thief", "--disk", "renamed.raw", "--memory", "32MiB", check=False, timeout=200)
+    assert "belongs to VM db" in thief.stdout + thief.stderr
+    (images / "new.raw").write_bytes(bytes(2**20))
+    (images / f".files/{(images / 'new.raw').stat().st_ino}-0").symlink_to("raw:db.raw")
+    fleet.run("vm", "create", "new", "--disk", "new.raw", "--memory", "32MiB", timeout=200)
