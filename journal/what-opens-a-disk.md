@@ -11,7 +11,7 @@ Only QEMU opens an image for writing. `Images` looks each name up once, with `O_
 | Who writes | Acts on | Why that is not stale |
 | --- | --- | --- |
 | A guest that boots (`VmLoop::boot`): a creation, `vm start`, a restart, a recovery | The VM's claim, for "one host". The records of `ImageUsers`, for "one VM". They are read before QEMU starts; then written, and read again, once QEMU has locked everything and before `cont` | Both are read from the storage at that start. Neither is in the store or in an agent's memory, so a restore or a restart cannot bring back an older one. Records are found by the file: under its name, its last name, and its hard links |
-| A guest that arrives (`VmLoop::receive`). QEMU opens its disks inactive, and writes only after `cont` | The grant, and the identities that the source sent with the last of the state. `Receiver::finish` compares them with those of the destination's descriptors | Both describe open files, of this attempt. No change of a name alters an open file. An arrival writes no record |
+| A guest that arrives (`VmLoop::receive`). QEMU opens its disks inactive, and writes only after `cont` | The grant, and the identities that the source sent with the last of the state. `Receiver::finish` compares them with those of the destination's descriptors | Both describe open files, of this attempt. No change of a name alters an open file. It writes no record until it runs |
 | A source that resumes, after an undone pause or a refusal | The descriptors that it has had all along, and the destination's word that it never ran the guest | It looks no name up |
 | A guest that reboots itself, or that a new agent adopts | The same QEMU, with the same descriptors | Nothing is opened |
 
@@ -19,10 +19,12 @@ Records name a VM by its name. A VM that is created again under that name, or wh
 
 ## After an upgrade
 
-- `IMAGE.owner` is unchanged, and is still all that an operator removes. The index and the readers' records are made at a guest's next boot. Until then a reader has only
-  QEMU's lock, which is enough while it runs, and the rename of a stopped guest's disk is not followed.
-- A source of 0ce8a3db sends no identities. Its destination then requires that some QEMU has its lock on each disk, and that a written disk's link names this VM. That
-  settles written disks. It misses a replaced kernel or initrd, and a replaced read-only disk that another guest already runs on.
+- `IMAGE.owner` is unchanged, and is still all that an operator removes. The index and the readers' records are made at a guest's next boot, or just after its next move.
+  Until then a reader has only QEMU's lock, which is enough for a disk while it runs, and the rename of a stopped guest's disk is not followed.
+- A process of 0ce8a3db sends no identities, so its new agent reads them from QEMU's descriptors in `/proc`, and adds them (`old_process.h`). QEMU keeps no descriptor of
+  a kernel or initrd. One that was replaced is noticed only by a later time of creation, or by a link that now leads elsewhere.
+- If the source's agent is old too, or cannot see the process, the destination requires that some QEMU has its lock on each disk, and that a written disk's link names this VM. That
+  settles written disks. We first relied on it alone, and an independent test moved a guest onto a replaced base image that another guest had locked.
 - A destination of 0ce8a3db compares nothing. The source's own check, which comes after the destination has opened the files, stops every case but a name that was changed
   back in between, or that differs between the hosts.
 

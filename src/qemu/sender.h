@@ -76,6 +76,7 @@ class Sender final : public handover::Sender {
   NameCheck::Result images_;
   // From prepare_to_stop() until the pause is called off or undone.
   bool pausing_ = false;
+  bool has_run_ = false;
   // This is closed once the stream has ended.
   Descriptor socket_;
   std::optional<PendingRead> read_;

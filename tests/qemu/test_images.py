@@ -133,11 +133,8 @@ def run_agent_as(cluster, host, *words):
     cluster.start(host)
 
 
-NO_TRACE_OF_IT = pytest.mark.xfail(strict=True, reason="an old process keeps no trace of which kernel it has loaded")
-
-
 @needs_release("0ce8a3db")
-@pytest.mark.parametrize("name", ["db.raw", "shared.raw", pytest.param("kernel", marks=NO_TRACE_OF_IT)])
+@pytest.mark.parametrize("name", ["db.raw", "shared.raw", "kernel"])
 def test_a_guest_of_the_last_release_moves_only_onto_its_own_disks(cluster, images, name):
     run_agent_as(cluster, "host-0", programs_of("0ce8a3db") / "baton-host")
     create(cluster, "db", *EVERY_KIND)
@@ -146,7 +143,19 @@ def test_a_guest_of_the_last_release_moves_only_onto_its_own_disks(cluster, imag
     await_refusal_by_host_1(cluster, "db")
     kept.rename(images / name)
     cluster.run("migrate", "db", *PATIENT)
+    eventually((images / "shared.raw.readers/db").exists, "the guest to be recorded as a reader")
     cluster.run("vm", "restart", "db")
+
+
+@needs_release("0ce8a3db")
+@pytest.mark.xfail(strict=True, reason="an old process keeps no trace of which kernel it has loaded")
+def test_a_guest_of_the_last_release_does_not_move_onto_a_kernel_that_is_older_than_itself(cluster, images):
+    shutil.copy(images / "kernel", images / "next")
+    run_agent_as(cluster, "host-0", programs_of("0ce8a3db") / "baton-host")
+    create(cluster, "db", *EVERY_KIND)
+    run_agent_as(cluster, "host-0", PROGRAMS / "baton-host")
+    (images / "next").rename(images / "kernel")
+    await_refusal_by_host_1(cluster, "db")
 
 
 def moved_with_a_link_left(old, new):

@@ -4,8 +4,13 @@
 #include <endian.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sched.h>
+
+#include <thread>
 
 #include "base/descriptor.h"
+#include "base/log.h"
+#include "base/scheduling.h"
 #include "base/system_error.h"
 
 namespace baton::qemu {
@@ -110,6 +115,27 @@ Images::Images(fs::path folder, const VmName& vm, const v1::QemuSettings& settin
 void Images::take() {
   if (!incoming_) users_.record(*files_);
   taken_ = true;
+}
+
+void Images::record_arrival() const {
+  const auto complain = [](const std::exception& error) {
+    log::warning("cannot record the guest's use of its images", {{"why", error.what()}});
+  };
+  const auto record = [complain, users = users_, files = files_] {
+    set_haste(Haste::kNone);
+    // It changes the umask.
+    ::unshare(CLONE_FS);
+    try {
+      users.record(*files);
+    } catch (const std::exception& error) {
+      complain(error);
+    }
+  };
+  try {
+    if (incoming_) std::thread(record).detach();
+  } catch (const std::system_error& error) {
+    complain(error);
+  }
 }
 
 void Images::require_same(const FileIdentities& sources) const {

@@ -33,6 +33,8 @@ class Images {
 
   // On a destination: throws unless they are the files that the source has. It does not ask the storage.
   void require_same(const FileIdentities& sources) const;
+  // Once the guest runs. One that an older version booted arrives without some of its records, and a thread adds them.
+  void record_arrival() const;
 
  private:
   // What a destination saw of a file as it opened it.
