@@ -15,3 +15,12 @@ host after a restore would have been simpler, but takes away the room that recov
 
 **Cost.** Three syncs of a small file for each host of a rollout. A bare cordon waits for an operator. [The
 manual](../../docs/rollouts.md#after-a-restore) has what a host cannot bring back.
+
+An independent test of that fix found four gaps. Each has a script.
+
+| Script | What was missing |
+| --- | --- |
+| `restore-lets-a-cancel-return-a-failed-host` | A failed host came back as one that no worker had had. It now comes back as failed, even to a rollout that is over |
+| `repeated-rollout-gives-a-held-host-to-a-second-worker` | A new rollout ignored a bare cordon. That host is now blocked |
+| `restored-lease-stalls-a-rollout` | A host that was leased in the backup, and had VMs again, stayed `ready` for ever. It is emptied afresh once that lease has ended |
+| `host-added-since-the-backup-stays-cordoned` | It got a bare cordon before it was registered, and a step afterwards. The step now replaces that cordon |

@@ -26,6 +26,12 @@ std::optional<cluster::RolloutHold> hold_from_before_restore(const cluster::Hell
   return hold;
 }
 
+// A report of failure ends the lease, and keeps the worker's name.
+RolloutHost::State state_in(const cluster::RolloutHold& hold) {
+  if (!hold.lease().empty()) return RolloutHost::READY;
+  return hold.worker().empty() ? RolloutHost::EMPTYING : RolloutHost::FAILED;
+}
+
 Caller owner_of(const cluster::RolloutHold& hold) {
   return Caller{kRolloutOwner + hold.rollout()};
 }
@@ -42,7 +48,15 @@ std::optional<store::Transaction> plan_step(const Rollout& rollout, const Host& 
     transaction = std::move(drain->transaction);
     step.set_drain(drain->name);
   }
-  step.set_state(hold.lease().empty() ? RolloutHost::EMPTYING : RolloutHost::READY);
+  // It got that one while the store did not know it yet.
+  if (const Cordon* bare = bare_hold_on(host); bare && bare->name == hold.cordon()) {
+    transaction.erases.push_back({keys::kCordon + bare->name});
+  }
+  step.set_state(state_in(hold));
+  if (step.state() == RolloutHost::FAILED) {
+    step.set_reason("it was reported as failed before the store was restored");
+    step.set_round(rollout.record.round());
+  }
   step.set_worker(hold.worker());
   step.set_lease(hold.lease());
   step.set_lease_ms(hold.lease_ms());
@@ -73,9 +87,11 @@ std::optional<store::Transaction> plan_hold(const std::string& name, const clust
   const Rollout* rollout = fleet.rollout(hold.rollout());
   if (host && rollout && rollout->record.started_at() == hold.started_at()) {
     const cluster::RolloutStepRecord& step = rollout->step(name).record;
-    // No worker is given a host after its report, or once its rollout is over.
-    if (rollout->is_over() || step.state() == RolloutHost::DONE || step.state() == RolloutHost::FAILED) return {};
-    if (has_cordon(*host, step.drain()) && (hold.lease().empty() || hold.lease() == step.lease())) return {};
+    // No worker is given a host after its report.
+    if (step.state() == RolloutHost::DONE || step.state() == RolloutHost::FAILED) return {};
+    const bool is_cordoned = has_cordon(*host, step.drain());
+    if (state_in(hold) == RolloutHost::EMPTYING && (is_cordoned || rollout->is_over())) return {};
+    if (state_in(hold) == RolloutHost::READY && is_cordoned && hold.lease() == step.lease()) return {};
     if (auto transaction = plan_step(*rollout, *host, hold, context)) return transaction;
   }
   if (fleet.cordon(hold.cordon())) return {};
@@ -95,21 +111,25 @@ std::string rollout_hold_of(const Host& host, const Fleet& fleet) {
     hold.set_rollout(name);
     hold.set_started_at(rollout.record.started_at());
     hold.set_cordon(step.drain());
-    hold.set_worker(step.worker());
+    hold.set_worker(step.state() == RolloutHost::FAILED && step.worker().empty() ? "operator" : step.worker());
     hold.set_lease(step.lease());
     hold.set_lease_ms(step.lease_ms());
     return hold.SerializeAsString();
   }
   // A bare cordon must outlast the next restore too.
+  const Cordon* bare = bare_hold_on(host);
+  if (!bare) return "";
+  cluster::RolloutHold hold;
+  hold.set_rollout(bare->stored().owner().substr(kRolloutOwner.size()));
+  hold.set_cordon(bare->name);
+  return hold.SerializeAsString();
+}
+
+const Cordon* bare_hold_on(const Host& host) {
   for (const Cordon* cordon : host.cordons) {
-    const std::string& owner = cordon->stored().owner();
-    if (!owner.starts_with(kRolloutOwner)) continue;
-    cluster::RolloutHold hold;
-    hold.set_rollout(owner.substr(kRolloutOwner.size()));
-    hold.set_cordon(cordon->name);
-    return hold.SerializeAsString();
+    if (cordon->stored().owner().starts_with(kRolloutOwner) && cordon->stored().drain().empty()) return cordon;
   }
-  return "";
+  return nullptr;
 }
 
 bool LostHolds::restore_from(const cluster::Hello& hello) {

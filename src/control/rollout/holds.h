@@ -10,6 +10,9 @@ namespace baton::control {
 // For StorePosition.rollout_hold.
 std::string rollout_hold_of(const Host& host, const Fleet& fleet);
 
+// The cordon of a hold whose rollout the store has lost, if the host has one. Its worker may still be at work.
+const Cordon* bare_hold_on(const Host& host);
+
 class LostHolds {
  public:
   explicit LostHolds(Context& context) : context_(context) {}

@@ -4,6 +4,7 @@
 
 #include "control/drain/start.h"
 #include "control/migrations/schedule.h"
+#include "control/rollout/holds.h"
 #include "control/rollout/rehearsal.h"
 #include "control/rollout/steps.h"
 #include "control/state/keys.h"
@@ -71,6 +72,14 @@ bool migrations_keep_failing(const Rollout& rollout) {
     lately += step.reported_at() >= since;
   }
   return 2 * lately > judged && failed >= limits.max_failures();
+}
+
+// Its lease is from a backup, and has ended. It runs VMs, so it was reported done since, and must be emptied afresh.
+bool was_returned_unrecorded(const Rollout& rollout, const Host& host, const Context& context) {
+  const RolloutStep& step = rollout.step(host.name);
+  const auto runs_there = [&](const Vm* vm) { return vm->owner == &host && context.is_current(vm->record); };
+  return rollout.state() == v1::Rollout::RUNNING && !step.record.lease().empty() &&
+         lease_left(step, context.clock) == 0s && std::ranges::any_of(host.vms, runs_there);
 }
 
 std::string why_left_behind(const v1::Drain& drain) {
@@ -157,6 +166,16 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   const Drain* drain = context_.fleet.drain(step.record.drain());
   if (!drain || !has_cordon(host, drain->name))
     return block(rollout, host, "an operator has lifted its cordon", Retry::kOnResume);
+  if (was_returned_unrecorded(rollout, host, context_)) {
+    absl::StatusOr<NewDrain> again = plan_drain_of(rollout, host.name, context_);
+    if (!again.ok()) return;
+    cluster::RolloutStepRecord emptying;
+    emptying.set_state(RolloutHost::EMPTYING);
+    emptying.set_drain(again->name);
+    return_to_service(again->transaction, step, context_.fleet, helpers_.views);
+    put_step(again->transaction, rollout, host.name, emptying);
+    return commit(rollout, &host, std::move(again->transaction));
+  }
   // Once a worker has had it, it may be in any condition, so only a report returns it to service.
   if (!step.record.lease().empty()) return;
   if (host.record.removed()) return release(rollout, host, std::nullopt);
@@ -235,6 +254,13 @@ bool RolloutReconciler::can_be_tried(const Rollout& rollout, const Host& host) {
     return false;
   }
   if (!may_be_tried_again(rollout, rollout.step(host.name))) return false;
+  if (const Cordon* hold = bare_hold_on(host)) {
+    const std::string why = fmt::format(
+        "a worker from before the restore may have it; once that has ended, `baton host uncordon {} --owner {}`",
+        host.name, hold->stored().owner());
+    block(rollout, host, why, Retry::kOnResume);
+    return false;
+  }
   if (!host.up() || !helpers_.placement.rehearse({host.name}, {}).empty()) {
     block_if_no_room_will_come(rollout, host);
     return false;
