@@ -109,4 +109,5 @@ def test_the_old_programs_backup_is_restored_while_the_guests_run(old, tmp_path)
     assert site.json("host", "show", "host-0")["power"]["methods"][0]["devices"] == method["devices"]
     assert_disks_keep_their_owners(site)
     site.give("host-0", site.outlet("host-0"))
+    site.run("fencing", "set", "--max-cuts", 5)
     assert_every_write_outlives_a_cut_of_host_0(old)
