@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import PROGRAMS, REPOSITORY, environment
+from support.real_guests import obstacle
 
 HERE = Path(__file__).parent
 REPRODUCTIONS = HERE.parents[1] / "reproductions"
@@ -74,6 +75,12 @@ def test_no_vm_runs_twice_while_the_server_restarts_hangs_and_is_cut_off(with_gl
 def test_while_the_server_hangs(with_gluster, case):
     # With no timeout, a call hangs for as long as the server does.
     with_gluster(sys.executable, HERE / "hung_server.py", case, volume=f"{UNCACHED_VOLUME} network.ping-timeout=0")
+
+
+def test_a_real_guests_disk_is_the_same_file_on_every_mount(with_gluster):
+    if obstacle():
+        pytest.skip(obstacle())
+    with_gluster(sys.executable, HERE / "moving_guest.py")
 
 
 CHECK_FROM_TWO_HOSTS = """
