@@ -23,7 +23,8 @@ The later figures are from a machine that had other work. No check was deleted, 
 
 **What overlapping broke**
 
-- A store's `syncfs` waited behind 8 GB of the compilers' output, for up to half a minute. The pool now keeps its files in memory.
+- A store's `syncfs` waited behind 8 GB of the compilers' output, for up to half a minute. The pool now keeps its files in memory,
+  though [the first try at that did nothing](bugs/builds-stall-the-disk-of-cluster-tests.md).
 - Linux shares processors out by session. Every local cluster has sessions of its own, so all of CTest's cases together got the share of
   one agent, and a store's test timed out. Each case and each worker now has a session.
 
@@ -36,9 +37,9 @@ The fuzzers got almost no inputs at the lowest priority, so they run by themselv
 **Without root**, on a busy machine: `unit system timed` on 16 cores passed 2,381 tests and skipped 514, in 12 minutes. On 2 cores,
 `quick` passed, but took 35 minutes. The whole suite has not been run on 2 cores.
 
-**Seen once, at a load of about 200, and not explained**
+**Seen once, at a load of about 200**
 
-- `test_an_idle_vm_begins_a_new_journal…` failed. We guess that a checkpoint added an input.
+- `test_an_idle_vm_begins_a_new_journal…` failed. [A checkpoint had added an input](bugs/checkpoint-fails-the-test-of-an-idle-vm.md).
 - In `silent-controller-holds-a-restarted-new-host`, a new host was not up within 30 s. We guess that another socket took the port
   which the script had picked for it. The script now prints that host's log, and takes ports from outside the kernel's
   ephemeral range.

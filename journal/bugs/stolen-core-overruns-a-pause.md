@@ -24,4 +24,4 @@ We tried to bring it about again, and in seven runs traced the scheduler for eac
 **Not fixed.** Nothing on a host can end a pause while that host does not run. Baton [postpones pauses and ends them early](../short-turns.md#slack-for-a-stolen-core) on a host that has been late.
 The wait for locks was left, since it broke no budget: the event loop's lock cannot be given priority inheritance without replacing a part of Asio, and to hurry gRPC's thread might let it spin.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, which is expected to fail. It takes the core away as a pause begins, and so showed the bug in 30 runs of 30.

@@ -11,4 +11,5 @@ until a majority was heard (`kRequestAgain`). Asking sooner would save most of t
 restart from their own disks, but the founding is what keeps an old disk from voting. The VM could start without the store, but its
 host may have been fenced meanwhile. Either would trade a right answer for time.
 
-**Tests.** The script of this name.
+**Tests.** The script of this name, which is expected to fail. Its network needs 4 s for the copy, so the bug shows on any machine: the VM
+answered after 8.9 to 10.1 s in five runs.
