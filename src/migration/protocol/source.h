@@ -183,7 +183,7 @@ class Source {
   bool claimed_ = false;
   std::string claim_obstacle_;
   Time claim_wanted_at_ = kNever;
-  Duration claim_took_{};
+  std::optional<Duration> claim_took_;
   // The destination's process, as a claim names it.
   claims::Holder receiver_;
   // The link is down, or the destination or the record has said that the attempt is off.
@@ -212,6 +212,7 @@ class Source {
   // When a pause was first postponed because a host was running late.
   std::optional<Time> postponed_at_;
   Time paused_at_{};
+  Duration trip_before_pause_{};
   // The latest pause has yet to be counted as lost to the guest.
   bool pause_uncounted_ = false;
   // How much sooner than usual the watchdog is to end this pause.
