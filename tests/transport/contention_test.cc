@@ -1,6 +1,7 @@
 // A host's link, shared equally among its migrations' connections and its tenants' flows.
 #include "transport/scheduling/contention.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace baton::transport {
@@ -100,6 +101,22 @@ TEST_F(ContentionTest, TenantsThatVanishBehindAQueueAreLeftRoomForAFewSeconds) {
     send(lower({1}, limit_as_share()).bytes_per_s, 0);
     EXPECT_EQ(lower({1}, limit_as_share()).bytes_per_s < 0.82, review <= 12) << review;
   }
+}
+
+// Expected to fail: it takes nearly 7 s, which is among the README's known issues.
+TEST_F(ContentionTest, TenantsThatCutTheirDemandHoldTheHostBackOnlyForSeconds) {
+  send(0, 1);
+  double least = 1;
+  for (int review = 0; review < 120; ++review) {
+    const double own = lower({0.7}, limit_as_share()).bytes_per_s;
+    if (review * tuning.ping_every > 6s) least = std::min(least, own);
+    if (review * tuning.ping_every > 8s) {
+      ASSERT_GT(own, 0.6) << "at review " << review;
+    }
+    contention.on_queue(own < 0.7 ? 0ms : 6ms);
+    send(own, 0.3);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(least, 0.6), "least");
 }
 
 TEST_F(ContentionTest, TenantsThatCutTheirDemandByOverHalfHoldTheHostBackOnlyForSeconds) {
