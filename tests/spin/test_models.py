@@ -347,7 +347,7 @@ def test_a_real_guests_source_resumes_if_and_only_if_its_destination_is_known_ne
     ],
 )
 def test_each_weakening_of_a_real_guests_handover_is_caught(search, mistake, failure):
-    result = search("real_guest", mistake, cycles=False)
+    result = search("real_guest", *mistake.split(), cycles=False)
     assert result.failure == failure, result.output
 
 

@@ -36,7 +36,6 @@ def main():
         c.say("rollout", "hosts", "kernel")
         c.run("rollout", "cancel", "kernel")
         lifted = wait(lambda: not c.json("host", "show", host)["cordoned"], 15)
-        c.say("vm", "create", "web", "--on", host, "--memory", "4MiB", "--name-is-new")
         return lifted
 
 
