@@ -5,6 +5,6 @@ it.
 
 **Cause.** The limit of eight undone pauses was checked only for those that the watchdog or the gate undid.
 
-**Fix.** Every end of an attempt checks it.
+**Fix.** Every attempt that ends in its pause checks it, except for a legacy peer's regrowth, which is retried for half the deadline.
 
 **Test.** The script of this name.

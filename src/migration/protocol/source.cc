@@ -377,8 +377,12 @@ void Source::protocol_error(std::string_view what, Actions& actions) {
 void Source::end(cluster::Ending ending, Actions& actions) {
   // Once the VM has been told to give up, its answer decides.
   if (stage_ >= Stage::kGivingUp) return;
-  if (stage_ >= Stage::kPausing) tally_.set_pauses_undone(tally_.pauses_undone() + 1);
-  if (pauses_undone() >= kMaxUndonePauses) ending.set_retry(false);
+  if (stage_ >= Stage::kPausing) {
+    tally_.set_pauses_undone(tally_.pauses_undone() + 1);
+    // With a legacy peer, the controller tries for half the deadline instead.
+    const bool is_limited = ending.failure().reason() != v1::REASON_LEGACY_REGROWTH;
+    if (is_limited && pauses_undone() >= kMaxUndonePauses) ending.set_retry(false);
+  }
   stage_ = Stage::kRenouncing;
   demand_ = {};
   v1::Failure& failure = *ending.mutable_failure();
