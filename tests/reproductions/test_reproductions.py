@@ -61,7 +61,9 @@ def run(script, *flags):
     """The first line of what it raises is the reason that scripts/test gives at its end."""
     if "rig.qemu_guests" in script.read_text() and obstacle():
         pytest.skip(obstacle())
-    if re.search("rig.fuse_mount|bindfs", script.read_text()) and not (shutil.which("bindfs") and os.access("/dev/fuse", os.W_OK)):
+    if re.search("rig.fuse_mount|bindfs", script.read_text()) and not (
+        shutil.which("bindfs") and os.access("/dev/fuse", os.W_OK)
+    ):
         pytest.skip("needs bindfs and /dev/fuse")
     status, lines = execute(script, *flags)
     print(*lines, sep="\n")

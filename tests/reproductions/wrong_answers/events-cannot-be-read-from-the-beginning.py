@@ -1,20 +1,40 @@
 """A fleet has had 300 failures, and then more than the 50,000 other events that are kept, so the oldest of those have been
 erased. A reader now begins with no cursor, as it is told to after OUT_OF_RANGE. WatchEvents and ListEvents give one page,
 and then OUT_OF_RANGE, "begin again without it", however often it does so. It should get every event that is kept.
-With --control there are only 2,160 other events. Pausing and resuming drains stands in for a large rollout's events."""
+With --control there are only 2,160 other events. They are copies of a drain's, put straight into the store, since making so
+many through the API takes five minutes."""
 
 import itertools
 import time
 
 import grpc
-from rig.cluster import finish
+from rig.checksums import put_request, with_checksum
+from rig.cluster import finish, pb, unpb, wait
 from rig.powered_site import CONTROL, SMALL, Site
+from rig.store_members import Stores
 from support.api import Api
-from workload.messages import class_of, pb
 
 HOSTS = 6
-DRAINS = 180
+AT_ONCE = 180
 OTHERS = 2_160 if CONTROL else 50_760
+
+
+class Fleet(Site):
+    store_call = Stores.store_call
+
+    def ask_store(self, method, request):
+        return unpb(self.store_call(self.flag("controller-0", "--store"), method, request, timeout=60))
+
+    def copy_newest_event(self, times):
+        descending = pb(f1="state/event/", f2="state/event0", f3=1, f5=2)
+        newest = unpb(self.ask_store("KV/Range", descending)[2])
+        key, value = newest[1], newest[5][: -len(with_checksum(b"", b""))]
+        for first in range(0, times, AT_ONCE):
+            puts = (put_request(key + b"-%06d" % number, value) for number in range(first, first + AT_ONCE))
+            self.ask_store("KV/Txn", b"".join(pb(f2=pb(f2=put)) for put in puts))
+
+    def has_erased_events(self):
+        return 2 in self.ask_store("KV/Range", pb(f1="state/event-horizon"))
 
 
 def listed(api):
@@ -40,7 +60,7 @@ def gets_stuck(name, events):
 
 
 def main():
-    with Site("--hosts", HOSTS + 3) as site:
+    with Fleet("--hosts", HOSTS + 3) as site:
         api = Api(site)
         site.add_power_panel("1m")
         devices = site.dir / "devices"
@@ -50,19 +70,9 @@ def main():
             site.run("fencing", "devices", "--from", devices, status=1)
         assert len(site.events("--failures")) >= 300
 
-        for n in range(HOSTS):
-            site.run("vm", "create", f"web-{n}", "--on", f"host-{n}", "--notice", "1h", *SMALL)
-        drains = [api.StartDrain(selector={"hosts": [f"host-{n % HOSTS}"]}).name for n in range(DRAINS)]
-
-        change = class_of(pb.DESCRIPTOR.services_by_name["Baton"].methods_by_name["PauseDrain"].input_type)
-        began = time.monotonic()
-        for verb in ["Pause", "Resume"] * (OTHERS // DRAINS // 2):
-            call = api.channel.unary_unary(f"/baton.v1.Baton/{verb}Drain", change.SerializeToString)
-            etag = api.GetCluster().etag
-            for answer in [call.future(change(name=drain, etag=etag), timeout=60) for drain in drains]:
-                answer.exception()
-            assert time.monotonic() < began + 300, "this machine is too slow"
-        print(f"the other events took {time.monotonic() - began:.0f} s")
+        site.run("drain", "host-0")
+        site.copy_newest_event(OTHERS)
+        assert CONTROL or wait(site.has_erased_events, 60)
         # Old events are erased every 10 s.
         time.sleep(12)
         readers = [("WatchEvents", api.WatchEvents), ("ListEvents", lambda: listed(api))] * 2
