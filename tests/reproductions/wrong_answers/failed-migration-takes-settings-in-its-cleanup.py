@@ -4,6 +4,7 @@ Once the storage is back it fails for the deadline that had passed before them. 
 failed migration finishes cleanup before it accepts new settings, so they should be refused.
 With --control the storage stays writable, and the same migration fails for its slow device."""
 
+import os
 import time
 
 from rig.failing_mounts import CONTROL, Mounts
@@ -19,6 +20,8 @@ def main():
         vm = c.create("db", "host-0", "memory_mib = 4\n" + device)
         name = c.begin(vm, "--deadline", "5s")
         assert wait(lambda: c.stat("host-0", vm).get("tracking"), 10)
+        # Without the claim that names both hosts, the abort would have no use for the storage.
+        assert wait(lambda: os.path.exists(f"{c.dir}/storage/vms/{vm}/2"), 10)
         if not CONTROL:
             c.remount("ro", "host-0", "host-1")
         assert wait(lambda: c.log("host-0", "attempt_failed"), 20)
