@@ -42,4 +42,9 @@ The fuzzers got almost no inputs at the lowest priority, so they run by themselv
 - `test_an_idle_vm_begins_a_new_journal…` failed. [A checkpoint had added an input](bugs/checkpoint-fails-the-test-of-an-idle-vm.md).
 - In `silent-controller-holds-a-restarted-new-host`, a new host was not up within 30 s. We guess that another socket took the port
   which the script had picked for it. The script now prints that host's log, and takes ports from outside the kernel's
-  ephemeral range.
+  ephemeral range. It then passed 40 runs of 40, six scripts at a time on four busy cores.
+
+**The overlap was later given up.** [Builds beside the pool](bugs/builds-stall-the-disk-of-cluster-tests.md) probably failed a run of CI. The C++ tests, the pool
+and the timed tests now run in turn. The Spin models, the simulator's mutants, the sanitizers' builds and clang-tidy follow together.
+The pool has 32 workers. In the first such run, on a machine that had other work, the C++ tests took 87 s, the pool 718 s and the timed
+tests 375 s. The price is time, and that the cluster tests no longer meet the chance load of the compilers.

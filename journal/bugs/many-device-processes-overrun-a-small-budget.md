@@ -9,4 +9,4 @@ average over 100: the longest took 15 ms, and the devices took 3 ms to stop and 
 The VM seldom moves because the watchdog keeps 18 ms of the 30 for those processes to run again, and the pause needs more than the rest. To keep less would make
 overruns likelier. To refuse such a VM at once would spare it eight pauses, but would only hide the overrun, so neither was done.
 
-**Test.** The script of this name, which shows it only now and then.
+**Test.** The script of this name, which shows it only now and then: in none of its last 40 runs, on four busy cores. Nothing was changed that would end it.
