@@ -207,6 +207,7 @@ std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const Secon
     return PowerHold{v1::HostPower::NO_SECOND_OPINION,
                      "no other host can read its beat on the shared storage, so its guests may be running"};
   }
+  if (auto hold = helpers_.brakes.on_storage_for_vms_of(suspect.host)) return hold;
   if (context_.now() < suspect.next_cut) {
     return PowerHold{v1::HostPower::POWER_UNKNOWN,
                      "it still reads on after a cut; cut its power yourself, and fence it"};
@@ -376,6 +377,8 @@ void Fencer::record_read_as_off(Suspect& suspect) {
 }
 
 void Fencer::write_row(Suspect& suspect, const cluster::PowerRecord& record, const std::string& why) {
+  // Such a check is dated by the revision of its record.
+  if (helpers_.table.has_undated_check(suspect.host)) return;
   if (context_.now() < suspect.next_hold_write || hold_writes_ == kMostHoldWrites) return;
   suspect.next_hold_write = context_.now() + kRestAfterHoldWrite;
   const Host& host = suspect.host;
