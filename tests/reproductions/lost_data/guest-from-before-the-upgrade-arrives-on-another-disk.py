@@ -13,24 +13,12 @@ With --control the second guest is not started, and the move is refused.
 
 import support.cluster
 from rig.cluster import finish
-from rig.half_upgraded import NEW, upgrade
-from rig.qemu_guests import CONTROL, cluster_with_images, controllers_of
+from rig.half_upgraded import upgrade_all_but
+from rig.qemu_guests import CONTROL, cluster_with_images
 from support.real_guests import Guest
 from support.releases import programs_of
-from support.store import await_serving
 
 RELEASE = "0ce8a3db"
-
-
-def upgrade_all_but(cluster, *left):
-    support.cluster.PROGRAMS = NEW
-    for member in sorted(folder.name for folder in cluster.dir.glob("store-*")):
-        upgrade(cluster, member)
-        await_serving(cluster, member)
-    for program in (*controllers_of(cluster), "host-0", "host-1"):
-        if program not in left:
-            upgrade(cluster, program)
-    cluster.run("up")
 
 
 def shows():

@@ -4,23 +4,7 @@ one after the rollout has finished. With --control the host is added before the 
 
 from rig.cluster import finish, wait
 from rig.everyday import CONTROL
-from rig.maintained_fleet import Maintained
-
-
-def offer(c, seconds):
-    return wait(lambda: c.run("rollout", "next", "kernel", check=False).stdout.split(), seconds)
-
-
-def take(c):
-    host, lease = offer(c, 30)
-    wait(lambda: lease.encode() in c.kept_by(host), 10)
-    return host, lease
-
-
-def restore(c, backup, host):
-    c.lose_store_and_restore(backup)
-    assert wait(lambda: c.ask("cluster", "show").get("restore", "0") != "0", 60)
-    c.await_host(host, "UP")
+from rig.maintained_fleet import Maintained, restore, take
 
 
 def main():

@@ -24,6 +24,17 @@ def upgrade_host(cluster, host):
     eventually(lambda: "0.2" in cluster.json("host", "show", host)["spec"]["version"], "the new agent", 30)
 
 
+def upgrade_all_but(cluster, *left):
+    support.cluster.PROGRAMS = NEW
+    for member in sorted(folder.name for folder in cluster.dir.glob("store-*")):
+        upgrade(cluster, member)
+        await_serving(cluster, member)
+    for program in (*sorted(each.name for each in cluster.dir.glob("controller-*")), "host-0", "host-1"):
+        if program not in left:
+            upgrade(cluster, program)
+    cluster.run("up")
+
+
 @contextlib.contextmanager
 def old_hosts():
     """Three hosts of 0.1.0, under a store and a controller that have been upgraded."""

@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 
+from rig.cluster import wait
 from rig.everyday import Fleet
 
 
@@ -78,3 +79,19 @@ class Maintained(Fleet):
 
     def places(self):
         return {vm["name"]: vm["host"] for vm in self.json("vm", "list")}
+
+
+def offer(c, seconds):
+    return wait(lambda: c.run("rollout", "next", "kernel", check=False).stdout.split(), seconds)
+
+
+def take(c):
+    host, lease = offer(c, 30)
+    wait(lambda: lease.encode() in c.kept_by(host), 10)
+    return host, lease
+
+
+def restore(c, backup, host):
+    c.lose_store_and_restore(backup)
+    assert wait(lambda: c.ask("cluster", "show").get("restore", "0") != "0", 60)
+    c.await_host(host, "UP")
