@@ -55,6 +55,17 @@ TEST_F(ClaimsTest, AVmShowsWhyItWaitsUntilItsHostSaysThatItDoesNot) {
   EXPECT_EQ(call(&Api::get_vm, named("vm"))->waiting_for(), "");
 }
 
+TEST_F(ClaimsTest, AVmIsDownForItsClaimOnlyWhileItsHostGoesOnSayingSo) {
+  for (int i = 0; i < 30; ++i) {
+    report_refusal("b", 7);
+    wait(1s);
+  }
+  EXPECT_EQ(call(&Api::list_vms, "only_down: true")->vms_size(), 1);
+  wait(20s);
+  EXPECT_EQ(call(&Api::list_vms, "only_down: true")->vms_size(), 0);
+  EXPECT_EQ(call(&Api::get_vm, named("vm"))->waiting_for(), "");
+}
+
 TEST_F(ClaimsTest, AHostThatOnlyAClaimNamesCanBeFencedAndCanJoinAfterwards) {
   EXPECT_FALSE(fence_run("lost", 7).ok());
   report_refusal("lost", 7);

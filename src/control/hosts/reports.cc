@@ -35,7 +35,8 @@ bool may_report_on(const Host& host, const Vm& vm) {
   return vm.owner == &host || vm.record.attempt().destination() == host.name;
 }
 
-Reports::Reports(Context& context) : context_(context) {
+Reports::Reports(Context& context)
+    : context_(context), claims_alarm_(context.timers, [this] { expire_claim_reports(); }) {
   context.fleet.add_listener(*this);
 }
 
@@ -76,11 +77,25 @@ void Reports::on_claim_report(const Host& host, const Vm& vm, const cluster::Hos
   // The owner's obstacle matters more than the destination's.
   if (vm.owner != &host && is_unclaimed_by_its_owner(vm)) return;
   if (report.has_claim_obstacle()) {
-    claims_[vm.name] = {&host, host.record.run(), report.claim_obstacle()};
+    claims_[vm.name] = {&host, host.record.run(), report.claim_obstacle(), context_.now()};
+    claims_alarm_.ring_within(kWarningLasts);
     on_claim_news(vm);
   } else if (const ClaimReport* last = find(claims_, vm.name); last && last->host == &host) {
     claims_.erase(vm.name);
     on_claim_news(vm);
+  }
+}
+
+// Every heartbeat repeats an obstacle, but only one says that it has gone, and that one may never arrive here.
+void Reports::expire_claim_reports() {
+  Names expired;
+  for (const auto& [name, report] : claims_) {
+    const Time until = report.heard_at + kWarningLasts;
+    context_.now() < until ? claims_alarm_.ring_by(until) : void(expired.insert(name));
+  }
+  for (const std::string& name : expired) {
+    claims_.erase(name);
+    if (const Vm* vm = context_.fleet.vm(name)) on_claim_news(*vm);
   }
 }
 

@@ -69,7 +69,7 @@ class Reports : public Fleet::Listener {
   // Those whose name a refused agent asks for, while it holds VMs.
   Names hosts_with_refused_vms() const;
 
-  // Null unless the VM's owner or destination is up, and says that it cannot claim the VM.
+  // Null unless the VM's owner or destination is up, and has lately said that it cannot claim the VM.
   const cluster::ClaimObstacle* claim_obstacle(const Vm& vm) const;
   bool is_unclaimed_by_its_owner(const Vm& vm) const;
   // Called when a report may have changed those two.
@@ -113,9 +113,11 @@ class Reports : public Fleet::Listener {
     const Host* host = nullptr;
     uint64_t run = 0;
     cluster::ClaimObstacle obstacle;
+    Time heard_at;
   };
 
   void on_claim_report(const Host& host, const Vm& vm, const cluster::HostHeartbeat::VmReport& report);
+  void expire_claim_reports();
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_migration_expired(const std::string& name) override { migrations_.erase(name); }
   void on_drain(const Drain& drain) override { forecasts_.erase(drain.name); }
@@ -139,6 +141,7 @@ class Reports : public Fleet::Listener {
   SendRates present_rates_{3s};
   SendRates usual_rates_{15s};
   std::map<Likeness, Duration> load_times_;
+  Alarm claims_alarm_;
 };
 
 }  // namespace baton::control
