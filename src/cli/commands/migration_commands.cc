@@ -138,8 +138,9 @@ struct CancelArguments {
 };
 
 void cancel(Context& context, const CancelArguments& arguments) {
-  const std::string name = resolve(context, arguments.name);
-  const v1::Migration migration = context.client().call(&Stub::CancelMigration, context.dated(context.change(name)));
+  const v1::Migration migration =
+      context.client().call(&Stub::CancelMigration, context.dated(context.change(arguments.name)));
+  const std::string& name = migration.name();
   if (arguments.no_wait) return context.print({fmt::format("Cancelling migration {}.\n", name), to_json(migration)});
   // Once the source has given the VM up it is too late, and the migration completes.
   follow_expecting(context, name, {v1::Migration::FAILED});
@@ -153,11 +154,10 @@ void add_cancel(CLI::App& migration, Context& context) {
   command.add_flag("--no-wait", arguments.no_wait, "Return as soon as it is accepted");
 }
 
-void set(Context& context, v1::UpdateMigrationRequest request) {
+void set(Context& context, const v1::UpdateMigrationRequest& request) {
   if (request.settings().ByteSizeLong() == 0 && !request.overrides().emergency()) {
     throw Error(Exit::kBadInput, "say what to change: --pause-budget, --deadline, --max-throttle or --max-guest-loss");
   }
-  request.set_name(resolve(context, request.name()));
   context.print(detail_view(context.client().call(&Stub::UpdateMigration, context.dated(request))));
 }
 

@@ -65,13 +65,22 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRe
   return unless_overtaken(std::move(write), subjects, seen, fleet);
 }
 
+// A VM's name stands for its newest migration. Were the client to look that up, a repeat would be another request.
+const Migration* migration_meant_by(const std::string& name, const Fleet& fleet) {
+  if (const Migration* migration = fleet.migration(name)) return migration;
+  const Names& of_vm = fleet.migrations_of_vm(name);
+  const auto order = [&](const std::string& each) { return fleet.migration(each)->record.created().order(); };
+  return of_vm.empty() ? nullptr : fleet.migration(std::ranges::max(of_vm, {}, order));
+}
+
 // Changes an unfinished migration and, in the same write, its open attempt.
 absl::StatusOr<Calls::Write> plan_amend(
-    const Context& context, const std::string& name, const std::string& etag,
+    const Context& context, const std::string& given, const std::string& etag,
     const std::function<absl::Status(cluster::MigrationRecord&, const Vm&)>& amend) {
   const Fleet& fleet = context.fleet;
-  const Migration* migration = fleet.migration(name);
-  if (!migration) return not_found("migration", name);
+  const Migration* migration = migration_meant_by(given, fleet);
+  if (!migration) return not_found("migration", given);
+  const std::string& name = migration->name;
   if (migration->record.released_vm() && !is_finished(migration->stored())) {
     return refused("migration {} has stopped, and only waits for its destination to clean up; its VM is free", name);
   }
@@ -197,7 +206,7 @@ void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest requ
   if (absl::Status status = validate(request.settings()); !status.ok()) return reply(status);
   const auto retune = [request](cluster::MigrationRecord& migration, const Vm& vm) {
     if (is_failing(migration, vm.record)) {
-      return refused("migration {} is cleaning up; once it has failed, start another", request.name());
+      return refused("migration {} is cleaning up; once it has failed, start another", migration.migration().name());
     }
     if (request.settings().has_deadline_ms()) migration.clear_sent_at_default_deadline();
     v1::Settings& settings = *migration.mutable_migration()->mutable_settings();
