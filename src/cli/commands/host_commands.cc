@@ -64,6 +64,25 @@ std::set<std::string> vms_of(Client& client, const std::string& host) {
   return names;
 }
 
+// Those that its latest fence has already given to other hosts.
+std::set<std::string> vms_taken_from(Client& client, const std::string& host) {
+  v1::ListEventsRequest request;
+  request.mutable_filter()->set_host(host);
+  request.mutable_filter()->add_kinds(v1::FleetEvent::VM_LOST);
+  request.mutable_filter()->add_kinds(v1::FleetEvent::HOST_FENCED);
+  request.mutable_page()->set_reverse(true);
+  std::set<std::string> names;
+  do {
+    const v1::ListEventsResponse response = client.call(&Stub::ListEvents, request);
+    for (const v1::FleetEvent& event : response.events()) {
+      if (event.kind() == v1::FleetEvent::HOST_FENCED) return names;
+      names.insert(event.vm());
+    }
+    request.mutable_page()->set_token(response.next_page_token());
+  } while (!request.page().token().empty());
+  return names;
+}
+
 // Returns those that are still down.
 std::vector<v1::Vm> await_recovery(Client& client, std::set<std::string> names, Duration patience) {
   constexpr Duration kLookEvery = 200ms;
@@ -99,8 +118,9 @@ void fence_one(Context& context, FenceArguments arguments) {
   }
   arguments.request.set_etag(etag_if_known(context, arguments.request.name()));
   arguments.request.set_idempotency_key(context.idempotency_key());
-  const auto vms = arguments.wait ? vms_of(context.client(), arguments.request.name()) : std::set<std::string>{};
+  auto vms = arguments.wait ? vms_of(context.client(), arguments.request.name()) : std::set<std::string>{};
   const v1::Host host = context.client().call(&Stub::FenceHost, arguments.request);
+  if (arguments.wait) vms.merge(vms_taken_from(context.client(), arguments.request.name()));
   std::string report = "It holds no VM.\n";
   if (arguments.wait && !vms.empty()) {
     report = report_on_recovery(context, vms, *arguments.wait, "its");
@@ -131,6 +151,9 @@ void fence_many(Context& context, const FenceArguments& arguments) {
   }
   request.set_idempotency_key(context.idempotency_key());
   const v1::FenceHostsResponse response = client.call(&Stub::FenceHosts, request);
+  for (const auto& [host, etag] : request.etags()) {
+    if (arguments.wait) vms.merge(vms_taken_from(client, host));
+  }
   const std::string report = arguments.wait ? report_on_recovery(context, vms, *arguments.wait, "their")
                                             : "'baton vm list --down' says which VMs have yet to start elsewhere.\n";
   context.print({fmt::format("Fenced {}. {}", counted(response.hosts_size(), "host"), report), to_json(response)});
