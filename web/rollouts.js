@@ -19,7 +19,13 @@ function timeLeft({ state, seconds_left: seconds }) {
 }
 
 export async function rolloutsSection(get) {
-  const { rollouts } = await get("rollouts");
+  const rollouts = [];
+  let token = "";
+  do {
+    const page = await get("rollouts", { token });
+    rollouts.push(...page.rollouts);
+    token = page.next_page_token;
+  } while (token);
   const columns = {
     Rollout: (rollout) => link("rollout", rollout.name),
     State: (rollout) => badge(rollout.state),
@@ -30,8 +36,9 @@ export async function rolloutsSection(get) {
     "Time left": timeLeft,
     "Held up by": waitOf,
   };
-  const newestFirst = rollouts.sort((a, b) => b.created_at - a.created_at).slice(0, 10);
-  return rollouts.length > 0 && section("Rollouts", table(newestFirst, columns));
+  const isOpen = (rollout) => ["RUNNING", "PAUSED", "HALTED"].includes(rollout.state);
+  const shown = rollouts.sort((a, b) => isOpen(b) - isOpen(a) || b.created_at - a.created_at).slice(0, 10);
+  return rollouts.length > 0 && section("Rollouts", table(shown, columns));
 }
 
 // Each state takes its share of the tile. The page's policy allows no style attribute, so the share is set on the element.

@@ -156,7 +156,9 @@ void answer(control::Controller& controller, const std::string& path, Query quer
   } else if (path == "/api/drain") {
     api.get_drain(get_request(query), reply_with<v1::Drain>(respond));
   } else if (path == "/api/rollouts") {
-    api.list_rollouts({}, reply_with<v1::ListRolloutsResponse>(respond));
+    v1::Page page;
+    page.set_token(query["token"]);
+    api.list_rollouts(page, reply_with<v1::ListRolloutsResponse>(respond));
   } else if (path == "/api/rollout") {
     api.get_rollout(get_request(query), reply_with<v1::Rollout>(respond));
   } else if (path == "/api/migrations") {
