@@ -59,3 +59,16 @@ def test_a_stream_goes_on_from_its_cursor_at_another_controller(start_cluster):
     assert cluster.json("events", "--kind", "drain", "--after", seen[0], "--limit", 2) == events[1:3]
     assert other.refusal("ListEvents", page={"token": "1.1.x"})[0] == "OUT_OF_RANGE"
     assert other.refusal("ListEvents", page={"token": "yesterday"})[0] == "INVALID_ARGUMENT"
+
+
+def test_a_mistyped_name_is_an_error_but_a_deleted_vms_events_can_be_read(cluster):
+    cluster.run("vm", "create", "web", "--on", "host-0", *SMALL)
+    assert cluster.json("events", "--failures", "--vm", "web", "--host", "host-0") == []
+    assert "wbe" in cluster.run("events", "--failures", "--vm", "wbe", status=3).stderr
+    assert "host0" in cluster.run("events", "--host", "host0", status=3).stderr
+
+    cluster.run("vm", "restart", "web")
+    cluster.run("vm", "delete", "web")
+    eventually(lambda: not cluster.listing(), "the VM to go")
+    assert [event["kind"] for event in cluster.json("events", "--vm", "web")] == ["VM_RESTARTED"]
+    assert cluster.json("events", "--failures", "--vm", "web") == []

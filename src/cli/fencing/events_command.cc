@@ -39,9 +39,27 @@ std::vector<v1::FleetEvent> read(Client& client, const v1::EventFilter& filter, 
   return events;
 }
 
+// Events outlive their VM or host, so a name is unknown only if it has neither a record nor an event.
+void require_known(Client& client, const v1::EventFilter& filter) {
+  const auto require = [&](auto get, const std::string& name, std::string* (v1::EventFilter::*field)()) {
+    if (name.empty()) return;
+    try {
+      client.get(get, name);
+    } catch (const Error& error) {
+      v1::EventFilter by_name;
+      *(by_name.*field)() = name;
+      std::string cursor;
+      if (error.exit() == Exit::kUnreachable || read(client, by_name, cursor, 1).empty()) throw;
+    }
+  };
+  require(&Stub::GetHost, filter.host(), &v1::EventFilter::mutable_host);
+  require(&Stub::GetVm, filter.vm(), &v1::EventFilter::mutable_vm);
+}
+
 void show_events(Context& context, const EventArguments& given) {
   std::string cursor = given.after;
   std::vector<v1::FleetEvent> events = read(context.client(), given.filter, cursor, given.limit);
+  if (events.empty()) require_known(context.client(), given.filter);
   for (; context.flags.watch; std::this_thread::sleep_for(kLookEvery)) {
     for (const v1::FleetEvent& event : events) context.print({line_of(event) + "\n", to_json(event)});
     events = read(context.client(), given.filter, cursor, SIZE_MAX);

@@ -20,6 +20,12 @@ constexpr size_t kMostOfAVmInAnHour = 120;
 // Sorts after every event's name.
 constexpr char kAfterAllNames[] = "z";
 
+// Failures and other events are erased apart, so a read from the beginning may pass events that are older than one
+// which is already gone. It has missed nothing until more are erased, so its page tokens end with this mark.
+std::string mark_of(Revision horizon_revision) {
+  return fmt::format(".{:x}", horizon_revision);
+}
+
 bool matches(const v1::EventFilter& filter, const v1::FleetEvent& event) {
   return (filter.host().empty() || filter.host() == event.host()) &&
          (filter.vm().empty() || filter.vm() == event.vm()) &&
@@ -71,11 +77,23 @@ absl::StatusOr<EventLog::Position> EventLog::position_of(const std::string& curs
   const std::vector<std::string> parts = absl::StrSplit(cursor, '.');
   uint64_t generation = 0;
   Revision revision = 0;
-  if (parts.size() != 3 || !absl::SimpleHexAtoi(parts[0], &generation) || !absl::SimpleHexAtoi(parts[1], &revision))
+  if (parts.size() < 3 || parts.size() > 4 || !absl::SimpleHexAtoi(parts[0], &generation) ||
+      !absl::SimpleHexAtoi(parts[1], &revision))
     return absl::InvalidArgumentError("that is not the cursor of an event");
   if (generation != context_.store.position().generation())
     return absl::OutOfRangeError("the store has been restored since that cursor was given out; begin again without it");
   return Position{revision, parts[2]};
+}
+
+bool EventLog::has_erased_after(const Position& position, const v1::EventFilter& filter) const {
+  const auto is_later = [&](const std::string& horizon) {
+    return position_of(horizon).value_or(Position{}) > position;
+  };
+  return is_later(horizon_.failures()) || (!filter.only_failures() && is_later(horizon_.others()));
+}
+
+std::string EventLog::token_of(const Position& position, const v1::EventFilter& filter) const {
+  return cursor_of(position) + (has_erased_after(position, filter) ? mark_of(horizon_revision_) : "");
 }
 
 absl::StatusOr<EventLog::Position> EventLog::start_of(const v1::ListEventsRequest& request, const Position& end) const {
@@ -83,11 +101,7 @@ absl::StatusOr<EventLog::Position> EventLog::start_of(const v1::ListEventsReques
   absl::StatusOr<Position> start = position_of(request.page().token());
   if (!start.ok()) return start;
   if (request.page().reverse()) return std::min(*start, end);
-  const auto has_erased_later = [&](const std::string& horizon) {
-    return position_of(horizon).value_or(Position{}) > *start;
-  };
-  if (has_erased_later(horizon_.failures()) ||
-      (!request.filter().only_failures() && has_erased_later(horizon_.others())))
+  if (has_erased_after(*start, request.filter()) && request.page().token() != token_of(*start, request.filter()))
     return absl::OutOfRangeError("some events after that cursor are no longer kept; begin again without it");
   return start;
 }
@@ -107,7 +121,7 @@ absl::StatusOr<v1::ListEventsResponse> EventLog::page(const v1::ListEventsReques
       }
       const bool is_full = std::cmp_equal(response.events_size(), page_size(request.page())) || bytes.full();
       if (!is_full && looked_at < kMostLookedAt) continue;
-      if (std::next(next) != last) response.set_next_page_token(cursor_of(next->first));
+      if (std::next(next) != last) response.set_next_page_token(token_of(next->first, request.filter()));
       return;
     }
   };

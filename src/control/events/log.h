@@ -35,6 +35,8 @@ class EventLog : private Fleet::Listener {
   void index(const Position& position, bool present);
   std::string cursor_of(const Position& position) const;
   absl::StatusOr<Position> position_of(const std::string& cursor) const;
+  bool has_erased_after(const Position& position, const v1::EventFilter& filter) const;
+  std::string token_of(const Position& position, const v1::EventFilter& filter) const;
   absl::StatusOr<Position> start_of(const v1::ListEventsRequest& request, const Position& end) const;
   void trim();
 

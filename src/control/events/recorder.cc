@@ -25,6 +25,19 @@ std::string shortened(const std::string& text) {
   return text.size() <= kLongestDetail ? text : text.substr(0, text.rfind(' ', kLongestDetail) + 1) + "...";
 }
 
+// A host reports a VM as stopped if its process has ended, but also if that is paused after a failed handover.
+bool may_only_be_paused(const cluster::VmRecord& record) {
+  return record.has_attempt() || record.ending().has_failure() || record.has_adopted();
+}
+
+// True once for each process: when it is reported as stopped or, if that leaves a doubt, when it is replaced.
+bool shows_end_of_process(const cluster::VmRecord& before, const cluster::VmRecord& after) {
+  if (after.epoch() != before.epoch())
+    return before.running_run() != 0 ||
+           (before.epoch_run() != 0 && after.epoch_run() != 0 && may_only_be_paused(before));
+  return before.running_run() != 0 && after.running_run() == 0 && after.epoch_run() != 0 && !may_only_be_paused(after);
+}
+
 class Changes {
  public:
   explicit Changes(const Fleet& fleet) : fleet_(fleet) {}
@@ -93,17 +106,16 @@ class Changes {
     if (!vm || vm->record.lineage() != after.lineage() || after.deleting()) return;
     const cluster::VmRecord& before = vm->record;
     const About about{before.owner(), name};
-    if (after.epoch() == before.epoch()) {
+    if (after.epoch() == before.epoch() && before.running_run() == 0) {
       const bool has_run_before = after.epoch() > after.first_epoch() + 1;
-      if (before.running_run() == 0 && after.running_run() != 0 && has_run_before)
-        add(Event::VM_RESTARTED, false, about, "it runs again");
+      if (after.running_run() != 0 && has_run_before) add(Event::VM_RESTARTED, false, about, "it runs again");
     } else if (after.owner() != before.owner()) {
       if (after.newly_placed() && vm->owner->record.fenced() && !migration::is_powered_off(before))
         add(Event::VM_LOST, true, about, "its host was fenced, so it is to start on " + after.owner());
     } else if (after.power() != cluster::VmRecord::ON || before.restart_epoch() == before.epoch()) {
       return;
-    } else if (before.running_run() != 0) {
-      const bool same_run = before.running_run() == vm->owner->record.run();
+    } else if (shows_end_of_process(before, after)) {
+      const bool same_run = std::max(before.running_run(), before.epoch_run()) == vm->owner->record.run();
       add(Event::VM_CRASHED, true, about, same_run ? "its process ended" : "its host came back without its process");
     } else if (migration::is_down_after_failed_start(after) && !migration::owners_start_failure(before)) {
       add(Event::VM_START_FAILED, true, about, after.start_failures().rbegin()->reason());
