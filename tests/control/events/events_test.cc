@@ -1,6 +1,7 @@
 // Which events are recorded, and how they are read.
 #include <fmt/core.h>
 
+#include "baton/fencing.pb.h"
 #include "control/state/keys.h"
 #include "tests/control/rig.h"
 
