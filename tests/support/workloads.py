@@ -24,28 +24,13 @@ def start_workload(file, out, *flags, programs=PROGRAMS, **variables):
     return subprocess.Popen(command, env=environment, text=True, stderr=subprocess.PIPE, process_group=0)
 
 
-def _errors_of(runner):
+def finish(runner, status=0):
     """Skips the test if this machine cannot run the workload."""
     errors = runner.communicate()[1]
     if runner.returncode == 2 and _BEYOND_THIS_MACHINE.search(errors):
         pytest.skip(errors)
     assert runner.returncode != 0 or "No fault explains an error" not in errors, errors
-    return errors
-
-
-def finish(runner, status=0):
-    errors = _errors_of(runner)
     assert runner.returncode == status, errors
-
-
-def finish_whatever_tenants_kept(runner, out):
-    """Every other rule must hold. The tenants' share is a matter of speed, which scripts/bench judges."""
-    errors = _errors_of(runner)
-    assert (out / "summary.json").exists(), errors
-    violations = summary_in(out)["violations"]
-    assert [each for each in violations if not each.startswith("tenants: ")] == []
-    assert not summary_in(out)["unexplained_errors"]
-    assert runner.returncode == (1 if violations else 0), errors
 
 
 def summary_in(out):

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import PROGRAMS
-from support.workloads import events_in, finish_whatever_tenants_kept, needs_root, start_workload, summary_in
+from support.workloads import events_in, finish, needs_root, start_workload, summary_in
 from workload import REPOSITORY
 
 HERE = Path(__file__).parent
@@ -20,7 +20,7 @@ def steer(out, steering, *settings, **variables):
     """Every promise must hold. Returns the history."""
     command = [sys.executable, HERE / "steered_run.py", out, steering, *settings]
     environment = {**os.environ, "BATON_BIN": str(PROGRAMS), "PYTHONPATH": str(REPOSITORY / "tools"), **variables}
-    finish_whatever_tenants_kept(subprocess.Popen(command, env=environment, text=True, stderr=subprocess.PIPE), out)
+    finish(subprocess.Popen(command, env=environment, text=True, stderr=subprocess.PIPE))
     return events_in(out)
 
 
@@ -30,7 +30,7 @@ def only(kind, events):
 
 def test_a_drain_with_delay_and_tenants_keeps_every_promise_and_moves_every_vm(tmp_path):
     settings = [f"vms.0.count={FEW_VMS}", "network.tenant_flows=1", "controllers=1", "actions.0.at_s=3"]
-    finish_whatever_tenants_kept(start_workload(HERE / "capped.toml", tmp_path, "--set", *settings), tmp_path)
+    finish(start_workload(HERE / "capped.toml", tmp_path, "--set", *settings))
     summary = summary_in(tmp_path)
     assert summary["completed"] == FEW_VMS and summary["tenants_kept"] > 0
 
