@@ -10,7 +10,7 @@ import time
 import grpc
 from rig.checksums import put_request, with_checksum
 from rig.cluster import finish, pb, unpb, wait
-from rig.powered_site import CONTROL, SMALL, Site
+from rig.powered_site import CONTROL, Site
 from rig.store_members import Stores
 from support.api import Api
 
