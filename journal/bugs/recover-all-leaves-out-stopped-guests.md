@@ -7,4 +7,4 @@ that `vm list --state stopped` was empty.
 
 **Fix.** The index has every VM that should not run.
 
-**Test.** `test_a_recovery_boots_the_guest_that_died_and_not_those_that_were_stopped`.
+**Test.** `list-of-stopped-vms-is-empty`, and `test_a_recovery_boots_the_guest_that_died_and_not_those_that_were_stopped`.
