@@ -27,4 +27,8 @@ grant's way. With that corrected, 9 sets of the 30 had one. In each, the source 
 
 The last would guard the budget with an estimate that lags. The tenant's standing queue is also taken for distance, which none of these mends.
 
+**The seed that still fails,** 54, passed in 0.2.0. Its guest is throttled for all the 800 ms that it may be, mostly while its pause fits and it waits for its turn. A pause of 91 ms is then undone, and the 109 ms that are left
+are too few for another. Beginning no optional round while a throttled guest waits for its turn mends that seed. But 2 of 16,000 seeds fail with that change and 2 without, so it only moves the luck, and was not kept.
+To keep a whole budget for an undone pause, not a third of one, would end this kind. It would cut the default time for throttling from 600 to 400 ms, and has not been tried.
+
 **Tests.** `Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause`, which is expected to fail. The one set that still fails is that test's own, and it now goes on to further seeds so that it cannot pass by luck. `AtMostOneSuchGuestInThreeHundredIsRefused` keeps the bug from growing.

@@ -353,7 +353,7 @@ TEST(Starvation, ABusyGuestMovesAtOnceWhereThereIsNoQueue) {
     EXPECT_LT(move_a_busy_guest(/*queue_on_the_way_back=*/false, seed), 1s) << seed;
 }
 
-// Expected to fail: about one such move in 2,000 is refused, which is among the README's known issues.
+// Expected to fail: about one such move in 8,000 is refused, which is among the README's known issues.
 TEST(Starvation, ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause) {
   if (BATON_SANITIZED) GTEST_SKIP() << "so many moves would take minutes";
   Duration beside_a_queue{};
