@@ -56,6 +56,7 @@ TEST_F(ClaimsTest, AVmShowsWhyItWaitsUntilItsHostSaysThatItDoesNot) {
 }
 
 TEST_F(ClaimsTest, AVmIsDownForItsClaimOnlyWhileItsHostGoesOnSayingSo) {
+  host("a").change("vm", cluster::Change::STARTED);
   for (int i = 0; i < 30; ++i) {
     report_refusal("b", 7);
     wait(1s);

@@ -15,6 +15,7 @@ class EventsTest : public Rig {
     for (const char* name : {"a", "b", "c"}) add_host(name);
     add_vm("vm", "a");
     wait(1s);
+    report(cluster::Change::STARTED);
   }
 
   void report(cluster::Change::Kind kind) {
