@@ -1,7 +1,9 @@
 """api.md: ListVms "lists by host or state". A real guest is stopped, and `baton vm list` shows it as stopped. Yet
 `baton vm list --state stopped` lists nothing, and exits with 0. With --control the list also names the VM's host."""
 
-from rig.powered_site import CONTROL, Site, images, verdict
+from rig.cluster import finish
+from rig.powered_site import CONTROL, Site
+from rig.qemu_guests import images
 
 
 def main():
@@ -14,4 +16,4 @@ def main():
         return [vm["name"] for vm in site.json("vm", "list", *flags)] != ["archive"]
 
 
-verdict(main)
+finish(main)

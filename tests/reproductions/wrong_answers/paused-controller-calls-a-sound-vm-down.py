@@ -7,7 +7,8 @@ import signal
 import time
 import urllib.request
 
-from rig.powered_site import CONTROL, SMALL, Site, verdict, within
+from rig.cluster import finish
+from rig.powered_site import CONTROL, SMALL, Site, within
 
 NAMES = ("controller-0", "controller-1")
 
@@ -53,4 +54,4 @@ def main():
         return not agrees
 
 
-verdict(main)
+finish(main)

@@ -2,7 +2,8 @@
 and the drain starts another. The very same command then exits with 2, "this idempotency key was used for a different CancelMigration; use a new one",
 though its change was made. With --control the command names the migration, not the VM."""
 
-from rig.powered_site import CONTROL, Site, verdict, within
+from rig.cluster import finish
+from rig.powered_site import CONTROL, Site, within
 from support.cluster import SLOW
 
 
@@ -27,4 +28,4 @@ def main():
         return site.say(*cancel).returncode == 2
 
 
-verdict(main)
+finish(main)

@@ -4,7 +4,8 @@ exits with 0 at once, and says that none is still down. The VM runs nowhere. Wit
 
 import os
 
-from rig.powered_site import CONTROL, SMALL, Site, verdict, within
+from rig.cluster import finish
+from rig.powered_site import CONTROL, SMALL, Site, within
 
 
 def main():
@@ -24,4 +25,4 @@ def main():
         return status == 0 and site.json("vm", "show", "db")["state"] != "RUNNING"
 
 
-verdict(main)
+finish(main)

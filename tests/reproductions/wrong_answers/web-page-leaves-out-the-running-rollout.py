@@ -4,7 +4,8 @@ With --control 99 have ended."""
 
 import shutil
 
-from rig.powered_site import CONTROL, Site, verdict, within
+from rig.cluster import finish
+from rig.powered_site import CONTROL, Site, within
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from support.api import Api
@@ -31,4 +32,4 @@ def main():
             return "kernel" not in text()
 
 
-verdict(main)
+finish(main)
