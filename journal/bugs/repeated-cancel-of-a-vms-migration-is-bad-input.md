@@ -6,4 +6,6 @@
 
 **Fix.** `CancelMigration` and `UpdateMigration` take a VM's name, and the command line sends what was typed.
 
+**Cost.** A controller of 0.2.0 does not know a VM's name there, as an independent test found. So controllers are upgraded before command lines.
+
 **Test.** The script of this name.

@@ -20,6 +20,8 @@ A model that wrote none of these changes judged them, mostly by reading the diff
 | The test of an idle VM's journal writes no checkpoints | The old test was wrong: a checkpoint is an input, so the VM was not always idle |
 | `Starvation.AVmIsNotHeldUpByManyShort…`; the upgrade tests; the reproductions' runner | Stricter. The first must now pass, upgrades start from both releases, and a script that cannot load no longer counts as showing its bug |
 | `scripts/test` runs fewer clusters at once, and no build beside them | No test or limit is dropped. The tests meet less load by accident |
+| `new-cap-outlasts-the-default-deadline` is marked `race` | Looser: it passes either way. It missed its bug in 1 of 3 runs under load, and still needs a surer trigger |
+| `SwitchedOffGuest.BootsAgainOnlyIfItWasStartedSince`, which is new, had an input changed | Narrower. It follows the change that [takes back a waiting start](../bugs/recover-takes-back-a-start-that-the-backup-has.md) |
 | The other rigs, and the other files that only gained cases | As strict |
 
 ## Changes from 0.1.0 (dec5fe2) to 0.2.0

@@ -14,8 +14,6 @@ from rig.powered_site import CONTROL, Site
 from rig.store_members import Stores
 from support.api import Api
 
-# Beside other tests, its 50,000 calls can take longer than a script may.
-ALONE = True
 HOSTS = 6
 AT_ONCE = 180
 OTHERS = 2_160 if CONTROL else 50_760
