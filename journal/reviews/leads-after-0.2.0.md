@@ -24,6 +24,7 @@ That check has not been repeated since the fixes. Its recorder and its table of 
   may double again and again. That commit has a script for it, which passes today.
 - A rollout's command that reads the terminal under `timeout` holds its host.
 - `BatonDrainStuck` counts a wait for a VM's notice. One dead controller raises no alert. A frozen simulated VM is shown as running.
+- Hosts send a VM's `trouble` and `started_from` only once, so a controller that was paused can miss them.
 - If an arriving QEMU hangs in its first `cont`, and its agent then restarts, `vm stop --force` cannot reach it.
 
 ## Not tried
