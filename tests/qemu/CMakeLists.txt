@@ -9,3 +9,5 @@ baton_test(qemu_test SOURCES kernel.elf dirty_estimate_test.cc nic_test.cc qemu_
 target_compile_definitions(qemu_test PRIVATE BATON_QEMU_PROGRAM="$<TARGET_FILE:baton-qemu>"
                                              BATON_TEST_GUEST="${CMAKE_CURRENT_BINARY_DIR}/kernel.elf")
 add_dependencies(qemu_test baton-qemu)
+string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)
+target_compile_definitions(qemu_test PRIVATE BATON_SANITIZED=${sanitized})

@@ -145,6 +145,7 @@ TEST_F(RealGuest, ThePowerButtonNeverCutsThePowerOfAQemuThatHangs) {
 }
 
 TEST_F(RealGuest, AShortageOfDescriptorsEndsOnlyTheAttempt) {
+  if (BATON_SANITIZED) GTEST_SKIP() << "UBSan itself needs two descriptors to check a virtual call";
   source.start(spec);
   uint64_t attempt = 0;
   for (const pid_t process : {source.qemus_pid(), source.pid()}) {
