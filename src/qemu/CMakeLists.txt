@@ -3,12 +3,13 @@ baton_library(baton_qemu_settings SOURCES settings/settings.cc USES baton_base b
 
 # An agent asks QEMU what it can do.
 baton_library(baton_qemu_probe
-  SOURCES machine/image_file.cc machine/launch.cc machine/monitor.cc machine/old_process.cc machine/probe.cc
+  SOURCES machine/confinement.cc machine/image_file.cc machine/launch.cc machine/monitor.cc machine/old_process.cc
+          machine/probe.cc
   USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json)
 
 baton_library(baton_qemu
   SOURCES device_port.cc dirty_estimate.cc memory_digest.cc name_check.cc receiver.cc sender.cc vm_loop.cc whole_vm.cc
-          machine/command_line.cc machine/console.cc machine/image_users.cc machine/images.cc
+          machine/command_line.cc machine/console.cc machine/disks.cc machine/image_users.cc machine/images.cc
           machine/machine.cc machine/run_history.cc machine/throttle.cc network/nic.cc
   USES baton_handover baton_log baton_qemu_probe xxhash protobuf::libprotobuf)
 

@@ -228,6 +228,7 @@ void Sender::save() {
 
 void Sender::continue_switchover() {
   if (machine_.migration() != "pre-switchover" || std::exchange(continued_, true)) return;
+  machine_.disks().suspect();
   // It is refused only if the migration has failed meanwhile.
   machine_.monitor().post(
       {.name = "migrate-continue", .arguments = {{"state", "pre-switchover"}}, .on_error = [](const std::string&) {}});

@@ -3,7 +3,6 @@
 
 #include <fmt/core.h>
 
-#include "qemu/machine/images.h"
 #include "qemu/settings/settings.h"
 
 namespace baton::qemu {
@@ -17,24 +16,20 @@ void add_memory(CommandLine& command, uint64_t bytes, int file) {
   command.add("-machine", "memory-backend=ram");
 }
 
-void add_disk(CommandLine& command, const ImageFile& image, int number) {
-  nlohmann::json disk = block_device(image);
-  disk["node-name"] = fmt::format("disk{}", number);
-  command.add("-blockdev", disk.dump());
+void add_disk(CommandLine& command, const Disks::Disk& disk, int boot_index) {
+  command.add("-blockdev", disk.options.dump());
   // The guest hears of an error. By default QEMU would stop it instead, which also opens the gate.
-  command.add("-device", fmt::format("virtio-blk-pci,drive=disk{0},bootindex={1},werror=report,rerror=report", number,
-                                     number + 1));
+  command.add("-device", fmt::format("virtio-blk-pci,id={},drive={},bootindex={},werror=report,rerror=report", disk.device, disk.node(), boot_index));
 }
 
 // QEMU is given no name, which might lead to another file by the time that it looks.
 void add_images(CommandLine& command, const v1::QemuSettings& settings, std::span<const ImageFile> images) {
-  int disks = 0;
   for (const ImageFile& image : images) {
     command.pass(image.descriptor.get());
+    command.files.push_back({image.descriptor.get(), image.is_written()});
     command.names.emplace(image.lasting_path(), image.name);
     if (image.use == ImageFile::Use::kKernel) command.add("-kernel", image.lasting_path());
     if (image.use == ImageFile::Use::kInitrd) command.add("-initrd", image.lasting_path());
-    if (image.is_disk()) add_disk(command, image, disks++);
   }
   if (!settings.kernel().empty()) command.add("-append", settings.command_line());
 }
@@ -64,6 +59,7 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
                                        to_string(mac_of(arguments.vm, settings, number))));
   }
   add_images(command, settings, attachments.images);
+  for (int boot_index = 0; const Disks::Disk& disk : attachments.disks) add_disk(command, disk, ++boot_index);
   command.add("-device", "virtio-rng-pci");
   if (incoming) command.add("-incoming", "defer");
   return command;

@@ -6,7 +6,7 @@
 
 #include "baton/v1/spec.pb.h"
 #include "hypervisor/ipc/vm_arguments.h"
-#include "qemu/machine/image_file.h"
+#include "qemu/machine/disks.h"
 #include "qemu/machine/launch.h"
 
 namespace baton::qemu {
@@ -21,6 +21,7 @@ struct Attachments {
   // Only with compare_memory.
   int memory = -1;
   std::span<const ImageFile> images;
+  std::span<const Disks::Disk> disks;
 };
 
 // The spec must have passed problem_with().

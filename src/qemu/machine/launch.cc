@@ -2,6 +2,7 @@
 #include "qemu/machine/launch.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/prctl.h>
@@ -24,16 +25,32 @@ constexpr const char* kProgram = "qemu-system-x86_64";
 constexpr size_t kErrorsKept = 300;
 constexpr int kCannotExecute = 127;
 
-[[noreturn]] void become_qemu(pid_t parent, const std::vector<char*>& argv, const std::vector<int>& inherited,
-                              int errors) {
+std::string advice_to_install() {
+  return fmt::format("cannot run {}; install QEMU 10", kProgram);
+}
+
+std::filesystem::path find_qemu() {
+  const char* folders = std::getenv("PATH");
+  for (const auto folder : absl::StrSplit(folders ? folders : "/bin:/usr/bin", ':')) {
+    std::filesystem::path program = std::filesystem::path(std::string(folder)) / kProgram;
+    if (::access(program.c_str(), X_OK) == 0) return program;
+  }
+  throw std::runtime_error(advice_to_install());
+}
+
+[[noreturn]] void become_qemu(pid_t parent, const char* program, const std::vector<char*>& argv,
+                              const std::vector<int>& inherited, int errors, Confinement& confinement) {
   // A guest must never run without its watchdog.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
-  // Those that the agent was given are for making taps.
-  ::prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0);
   for (const int fd : {hypervisor::kChannelFd, hypervisor::kAgentListenerFd}) ::fcntl(fd, F_SETFD, FD_CLOEXEC);
   for (const int fd : inherited) ::fcntl(fd, F_SETFD, 0);
   ::dup2(errors, STDERR_FILENO);
-  ::execvp(argv[0], argv.data());
+  if (!confinement.enter()) {
+    constexpr std::string_view kWhy = "the kernel refused to confine it; allow the agent seccomp and Landlock";
+    ::send(errors, kWhy.data(), kWhy.size(), MSG_NOSIGNAL);
+    ::_exit(1);
+  }
+  ::execv(program, argv.data());
   ::_exit(kCannotExecute);
 }
 
@@ -57,10 +74,12 @@ Process::Process(CommandLine command) : names_(command.names) {
   std::vector<char*> argv(command.words.size() + 1);
   std::ranges::transform(command.words, argv.begin(), [](std::string& word) { return word.data(); });
 
+  const std::filesystem::path program = find_qemu();
+  Confinement confinement(program, command.files);
   const pid_t parent = ::getpid();
   pid_ = ::fork();
   if (pid_ < 0) throw_system_error("cannot start QEMU");
-  if (pid_ == 0) become_qemu(parent, argv, command.descriptors, their_errors.get());
+  if (pid_ == 0) become_qemu(parent, program.c_str(), argv, command.descriptors, their_errors.get(), confinement);
 }
 
 // It is not waited for, since its storage may hang.
@@ -99,7 +118,7 @@ std::string Process::describe_exit() {
   pid_ = 0;
   read_errors();
   if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotExecute && recent_errors_.empty()) {
-    return fmt::format("cannot run {}; install QEMU 10", kProgram);
+    return advice_to_install();
   }
   const std::string how = WIFSIGNALED(status) ? fmt::format("QEMU was ended by SIG{}", ::sigabbrev_np(WTERMSIG(status)))
                                               : "QEMU has exited";

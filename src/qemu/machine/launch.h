@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/descriptor.h"
+#include "qemu/machine/confinement.h"
 
 namespace baton::qemu {
 
@@ -13,6 +14,8 @@ struct CommandLine {
   std::vector<std::string> words;
   // Those that the words name by number.
   std::vector<int> descriptors;
+  // Those of them that QEMU opens again. It can open no other file but its own.
+  std::vector<Confinement::File> files;
   // By a path among the words: what people know that file as.
   std::map<std::string, std::string> names;
 

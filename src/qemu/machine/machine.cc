@@ -86,6 +86,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
       nics_(nics_for(arguments.vm, spec_.qemu())),
       memory_(memory_for(spec_)),
       images_(arguments.image_dir, arguments.vm, spec_.qemu(), incoming),
+      disks_(*images_.files()),
       process_(command_line(device_port, incoming)),
       monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)) {
   const auto on_vcpus = [this](const nlohmann::json& vcpus) {
@@ -106,6 +107,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
 CommandLine Machine::command_line(int device_port, bool incoming) const {
   Attachments attachments{.console = console_.far_end(), .device_port = device_port, .memory = memory_.get()};
   attachments.images = *images_.files();
+  attachments.disks = disks_.all();
   for (const Nic& nic : nics_) attachments.taps.push_back(nic.tap());
   return qemu::command_line(spec_, arguments_, attachments, incoming);
 }
@@ -189,6 +191,12 @@ void Machine::have_guest_announce() {
 void Machine::keep_running() {
   if (!should_run_ || !images_.taken() || running() || continuing_ || Time::clock::now() < continue_at_) return;
   continuing_ = true;
+  if (disks_.suspected()) {
+    return disks_.check(monitor_, [this](const std::string& trouble) {
+      continuing_ = false;
+      if (!trouble.empty()) on_cont_refused(trouble);
+    });
+  }
   const auto on_return = [this](const nlohmann::json&) {
     continuing_ = false;
     has_run_ = true;
@@ -201,6 +209,7 @@ void Machine::keep_running() {
 void Machine::on_cont_refused(const std::string& why) {
   const Time now = Time::clock::now();
   continuing_ = false;
+  disks_.suspect();
   // The guest's state is beyond repair, as after an internal error of KVM's.
   if (why.starts_with("Resetting the Virtual Machine is required") && !powered_off_) {
     throw std::runtime_error("QEMU cannot go on with the guest: " + process_.last_error());

@@ -5,6 +5,7 @@
 #include "hypervisor/ipc/poller.h"
 #include "hypervisor/ipc/vm_arguments.h"
 #include "qemu/machine/console.h"
+#include "qemu/machine/disks.h"
 #include "qemu/machine/images.h"
 #include "qemu/machine/launch.h"
 #include "qemu/machine/monitor.h"
@@ -34,6 +35,7 @@ class Machine {
   // The file of the guest's memory. Only with compare_memory.
   const Descriptor& memory() const { return memory_; }
   const Images& images() const { return images_; }
+  Disks& disks() { return disks_; }
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }
   std::vector<Nic>& nics() { return nics_; }
@@ -93,6 +95,7 @@ class Machine {
   std::vector<Nic> nics_;
   Descriptor memory_;
   Images images_;
+  Disks disks_;
   Process process_;
   Monitor monitor_;
   Throttle throttle_;

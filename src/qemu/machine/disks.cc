@@ -1,0 +1,61 @@
+// QEMU refuses to list its nodes while one has no driver, and names that one.
+#include "qemu/machine/disks.h"
+
+#include <fmt/core.h>
+
+#include "qemu/machine/images.h"
+
+namespace baton::qemu {
+
+Disks::Disks(std::span<const ImageFile> images) {
+  for (const ImageFile& image : images) {
+    if (!image.is_disk()) continue;
+    nlohmann::json options = block_device(image);
+    options["node-name"] = fmt::format("disk{}", disks_.size());
+    disks_.push_back({fmt::format("virtio-disk{}", disks_.size()), std::move(options)});
+  }
+}
+
+void Disks::check(Monitor& monitor, const Done& done) {
+  const auto on_status = [this](const nlohmann::json& status) {
+    migration_is_ending_ = status.at("status") == "finish-migrate";
+  };
+  const auto on_nodes = [this, done](const nlohmann::json&) {
+    suspected_ = migration_is_ending_;
+    done(suspected_ ? "its migration has yet to end" : "");
+  };
+  const auto on_error = [this, &monitor, done](const std::string& why) {
+    for (Disk& disk : disks_) {
+      if (why.ends_with(" " + disk.node() + " is ejected")) return replace(monitor, disk, done);
+    }
+    done(why);
+  };
+  monitor.post({.name = "query-status", .on_return = on_status});
+  monitor.post(
+      {.name = "query-named-block-nodes", .arguments = {{"flat", true}}, .on_return = on_nodes, .on_error = on_error});
+}
+
+// The new node is inactive until the next `cont`, so it needs none of the locks that the old one still has.
+void Disks::replace(Monitor& monitor, Disk& disk, const Done& done) {
+  Disk next = disk;
+  next.options["node-name"] = fmt::format("reopened{}", ++replacements_);
+  next.options["active"] = false;
+  const auto remove = [&monitor, done](const std::string& node, const std::string& trouble) {
+    const auto on_answer = [done, trouble](const auto& /*answer*/) { done(trouble); };
+    monitor.post(
+        {.name = "blockdev-del", .arguments = {{"node-name", node}}, .on_return = on_answer, .on_error = on_answer});
+  };
+  const auto on_attached = [&disk, next, remove](const nlohmann::json&) {
+    remove(std::exchange(disk, next).node(), "a disk had to be opened again");
+  };
+  const auto on_opened = [&monitor, next, remove, on_attached](const nlohmann::json&) {
+    monitor.post(
+        {.name = "qom-set",
+         .arguments = {{"path", "/machine/peripheral/" + next.device}, {"property", "drive"}, {"value", next.node()}},
+         .on_return = on_attached,
+         .on_error = std::bind_front(remove, next.node())});
+  };
+  monitor.post({.name = "blockdev-add", .arguments = next.options, .on_return = on_opened, .on_error = done});
+}
+
+}  // namespace baton::qemu
