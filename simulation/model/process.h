@@ -55,6 +55,7 @@ class Process final : public std::enable_shared_from_this<Process>, private hand
  private:
   Time now() const override { return host_.environment().scheduler.now(); }
   void tell_agent(vm::Event event) override { host_.tell_agent(name_, std::move(event)); }
+  bool can_freeze() const override { return false; }
   std::string boot(const vm::Start& start, Bytes promised) override;
   Receiver& receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) override;
   void arrive(uint64_t attempt) override;

@@ -12,24 +12,47 @@ namespace baton::host {
 namespace {
 
 constexpr Duration kRecent = 1h;
+// Looks are counted, and not time, so that a spell in which the agent stood still is not held against a process.
+constexpr Duration kLookEvery = 2s;
+constexpr uint32_t kLooksToAnswer = 4;
 
 }  // namespace
 
 void VmHealth::on_event(const vm::Event& event) {
+  // A ping is lost with its channel.
+  if (event.has_pong() || event.has_found()) looks_since_answer_ = 0;
+  if (event.found().answers_pings() || event.running().answers_pings()) next_look_ = Time::min();
   if (event.has_found() || event.has_precopying()) hung_devices_.clear();
   if (event.has_hung()) hung_devices_.assign(event.faulty_devices().begin(), event.faulty_devices().end());
 }
 
 void VmHealth::on_exit(Time now, bool crashed) {
+  next_look_ = kNever;
+  unresponsive_ = false;
+  looks_since_answer_ = 0;
   hung_devices_.clear();
   std::erase_if(crashes_, [now](Time crash) { return crash <= now - kRecent; });
   if (crashed) crashes_.push_back(now);
 }
 
+std::optional<vm::Command> VmHealth::look(Time now) {
+  if (now < next_look_) return std::nullopt;
+  next_look_ = now + kLookEvery;
+  unresponsive_ = looks_since_answer_ >= kLooksToAnswer;
+  if (looks_since_answer_++ > 0) return std::nullopt;
+  vm::Command ping;
+  ping.mutable_ping();
+  return ping;
+}
+
 std::string VmHealth::warning(Time now) const {
   std::vector<std::string> parts;
-  if (!hung_devices_.empty())
+  if (unresponsive()) {
+    parts.push_back(fmt::format("its process does not answer, so its guest may not be running, and {}; "
+                                "`baton vm restart` starts another", migration::kCannotMigrate));
+  } else if (!hung_devices_.empty()) {
     parts.push_back(migration::name_devices(hung_devices_) + " hung, so " + migration::kCannotMigrate);
+  }
   if (const auto crashes = crashes_.end() - std::ranges::upper_bound(crashes_, now - kRecent); crashes > 1)
     parts.push_back(fmt::format("it has crashed {} times in the last hour", crashes));
   return fmt::format("{}", fmt::join(parts, "; "));

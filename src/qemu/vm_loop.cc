@@ -7,6 +7,7 @@
 #include "hypervisor/available_memory.h"
 #include "hypervisor/handover/failure.h"
 #include "hypervisor/shape.h"
+#include "qemu/power_off_note.h"
 
 namespace baton::qemu {
 namespace {
@@ -98,11 +99,21 @@ bool VmLoop::serve_agent() {
     // The answer waits for QEMU's; see starting().
     if (command.has_ping() && receiver_) machine_->monitor().post({.name = "query-status"});
     if (command.has_stand_down() && sender_) machine_->stop_insisting();
-    handover_.on_command(command);
+    command.has_ping() && sender_ ? ping_qemu(command) : handover_.on_command(command);
   }
   if (!agent_.take_loss()) return true;
   if (handover_.standing().arrived_by() != 0) machine_->stop_insisting();
   return handover_.on_agent_lost();
+}
+
+// The monitor has room for only a few commands, however many agents come and go while QEMU hangs.
+void VmLoop::ping_qemu(const vm::Command& ping) {
+  if (std::exchange(pinging_qemu_, true)) return;
+  const auto on_return = [this, ping](const nlohmann::json&) {
+    pinging_qemu_ = false;
+    handover_.on_command(ping);
+  };
+  machine_->monitor().post({.name = "query-status", .on_return = on_return});
 }
 
 // Its host may have claimed the guest already. Without this word the source could then not resume.
@@ -118,6 +129,7 @@ void VmLoop::tell_never_ran() {
 void VmLoop::tell_powered_off() {
   vm::Event event;
   *event.mutable_powered_off() = handover_.standing();
+  note_power_off(arguments_, handover_.standing());
   tell_until_killed(event);
 }
 

@@ -35,6 +35,7 @@ class VmLoop final : private handover::Backend {
   void sleep();
   void set_priority();
   bool serve_agent();
+  void ping_qemu(const vm::Command& ping);
   void make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised, bool incoming);
   void make_senders();
   const hypervisor::SharedLayout& shared() { return devices_ ? devices_->shared() : *own_window_; }
@@ -61,6 +62,7 @@ class VmLoop final : private handover::Backend {
   std::unique_ptr<WholeSender> whole_sender_;
   handover::Handover handover_{*this};
   bool in_pause_ = false;
+  bool pinging_qemu_ = false;
   Time release_window_at_ = kNever;
 };
 

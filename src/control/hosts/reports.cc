@@ -49,7 +49,8 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
     on_claim_report(host, *vm, report);
     if (vm->owner == &host) {
       warnings_.erase(vm->name);
-      if (!report.warning().empty()) warnings_[vm->name] = {report.warning(), context_.now()};
+      const uint64_t silent_epoch = report.unresponsive() ? vm->record.epoch() : 0;
+      if (!report.warning().empty()) warnings_[vm->name] = {report.warning(), context_.now(), silent_epoch};
     }
     const cluster::Attempt& attempt = vm->record.attempt();
     if (report.has_progress() && vm->owner == &host && vm->record.has_attempt() &&
@@ -227,6 +228,11 @@ const Reports::OfMigration& Reports::of_migration(const std::string& name) const
 std::string Reports::warning_on(const Vm& vm) const {
   const Warning* warning = find(warnings_, vm.name);
   return warning && context_.now() < warning->heard_at + kWarningLasts ? warning->text : "";
+}
+
+bool Reports::is_unresponsive(const Vm& vm) const {
+  const Warning* warning = find(warnings_, vm.name);
+  return warning && warning->silent_epoch == vm.record.epoch() && !warning_on(vm).empty();
 }
 
 Rate Reports::link_rate(const std::string& host) const {

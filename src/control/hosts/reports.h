@@ -83,6 +83,8 @@ class Reports : public Fleet::Listener {
   const OfMigration& of_migration(const std::string& name) const;
   // What its owner has lately said is wrong with it.
   std::string warning_on(const Vm& vm) const;
+  // That warning is that its present process does not answer.
+  bool is_unresponsive(const Vm& vm) const;
   // No migration starts from such a host, since it could not be told its deadline.
   bool awaits_clock_of(const Host& host) const;
   const SendRates& present_rates() const { return present_rates_; }
@@ -102,6 +104,8 @@ class Reports : public Fleet::Listener {
   struct Warning {
     std::string text;
     Time heard_at;
+    // Of the process that does not answer, if that is the matter.
+    uint64_t silent_epoch = 0;
   };
 
   struct Forecast {

@@ -24,6 +24,8 @@ class Views {
 
   static v1::Host::State state_of(const Host& host);
   v1::Vm::State state_of(const Vm& vm) const;
+  // The same, but a VM whose process hangs counts as running.
+  v1::Vm::State state_if_responsive(const Vm& vm) const;
   // Of an unfinished drain, by what this controller has heard. The API shows the ProgressBoard's percentage instead.
   const v1::Drain& recent_count(const Drain& drain) const;
   // The answer to a dry run of this drain. `landing` has the VMs that are yet to reach its hosts from others.

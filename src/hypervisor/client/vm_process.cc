@@ -24,6 +24,8 @@ constexpr Duration kLongestRetryDelay = 50ms;
 constexpr Duration kRedialAfter = 10ms;
 // For the rest of a VM's process group, once the VM's own process has ended.
 constexpr Duration kLongestWaitToReap = 1s;
+// A process that is well says `found` within milliseconds.
+constexpr Duration kIdentifyAfter = 1s;
 
 Descriptor open_pidfd(pid_t pid) {
   return Descriptor{static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))};
@@ -86,6 +88,15 @@ bool ends_sharing(const vm::Event& event, uint64_t shared_attempt) {
   return over && event.attempt() >= shared_attempt;
 }
 
+// Of a `start` or a `receive`.
+vm::Standing copy_begun_by(const vm::Command& command) {
+  vm::Standing copy;
+  *copy.mutable_identity() = command.has_start() ? command.start().identity() : command.receive().identity();
+  copy.set_epoch(command.has_start() ? command.start().epoch() : command.receive().epoch());
+  copy.set_arrived_by(command.attempt());
+  return copy;
+}
+
 bool is_urgent(const vm::Command& command) {
   return command.has_pause() || command.has_give_up() || command.has_run();
 }
@@ -117,7 +128,8 @@ VmProcess::VmProcess(asio::io_context& io, std::shared_ptr<Workers> workers, Run
       socket_(io),
       pidfd_(io),
       redial_(io),
-      retry_(io) {}
+      retry_(io),
+      identify_(io) {}
 
 VmProcess::~VmProcess() {
   if (socket_.is_open()) socket_.release();
@@ -198,6 +210,16 @@ void VmProcess::attach(Descriptor socket) {
   vm::Command command;
   command.mutable_attach();
   send(command);
+  identify_.expires_after(kIdentifyAfter);
+  identify_.async_wait(handler(&VmProcess::identify));
+}
+
+void VmProcess::identify() {
+  std::optional<vm::Standing> copy = folder_.noted_identity();
+  if (!copy) return;
+  vm::Event event;
+  *event.mutable_identified() = *std::move(copy);
+  callbacks_.on_event(event);
 }
 
 void VmProcess::disconnect() {
@@ -251,6 +273,8 @@ void VmProcess::kill() {
 // Commands wait for the end of the agent's present turn, so that the process wakes once for all of them.
 void VmProcess::send(const vm::Command& command) {
   if (!channel_ || (killed_ && !command.has_attach())) return;
+  if (command.has_start() || command.has_receive())
+    asio::post(workers_->launcher, [folder = folder_, copy = copy_begun_by(command)] { folder.note_identity(copy); });
   channel_->queue(command);
   if (is_urgent(command)) {
     flush();
@@ -286,6 +310,7 @@ void VmProcess::on_readable() {
 
 void VmProcess::deliver_events() {
   for (vm::Event event; channel_->take(event);) {
+    identify_.cancel();
     try {
       if (event.has_sharing()) share(event);
     } catch (const std::system_error& error) {

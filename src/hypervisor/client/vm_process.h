@@ -54,6 +54,7 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
   void fail(const std::string& reason);
   void connect(Descriptor socket);
   void attach(Descriptor socket);
+  void identify();
   void disconnect();
   void redial_later();
   void redial();
@@ -94,6 +95,7 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
   Time reap_by_ = kNever;
   boost::asio::steady_timer redial_;
   boost::asio::steady_timer retry_;
+  boost::asio::steady_timer identify_;
   Duration retry_delay_ = 500us;
 
   uint64_t shared_attempt_ = 0;

@@ -84,6 +84,8 @@ class Backend {
   virtual Time now() const = 0;
   // The event is lost if there is no agent.
   virtual void tell_agent(vm::Event event) = 0;
+  // False if it runs in its agent's own process, which then need not ping it.
+  virtual bool can_freeze() const { return true; }
 
   // A process is given one of these two. `promised` is vm.Command.promised_bytes. boot() returns vm.Standing.from.
   virtual std::string boot(const vm::Start& start, Bytes promised) = 0;

@@ -21,6 +21,10 @@ void Handover::on_command(const vm::Command& command) {
     backend_.on_shut_down();
   } else if (command.has_describe()) {
     describe();
+  } else if (command.has_ping()) {
+    vm::Event event;
+    event.mutable_pong();
+    outbox_.tell(command.attempt(), std::move(event));
   } else {
     source_->on_command(command);
   }
@@ -43,6 +47,7 @@ void Handover::on_first_command(const vm::Command& command) {
 void Handover::on_first_run(std::string from) {
   standing_.set_arrived_by(arriving_by_);
   standing_.set_from(std::move(from));
+  standing_.set_answers_pings(backend_.can_freeze());
   source_.emplace(backend_, outbox_, standing_);
   vm::Event event;
   *event.mutable_running() = standing_;

@@ -31,6 +31,10 @@ bool has_last_name(const ImageFile& image, const std::string& name) {
   return ::getxattr(image.lasting_path().c_str(), kLastName, found.data(), found.size()) >= 0 && found == name;
 }
 
+bool can_have_last_name(const ImageFile& image) {
+  return ::getxattr(image.lasting_path().c_str(), kLastName, nullptr, 0) >= 0 || errno == ENODATA;
+}
+
 // Where hosts cannot write, no VM can become an owner, so a reader needs no record.
 bool means_read_only(int error) {
   return error == EROFS || error == EACCES || error == EPERM;
@@ -93,8 +97,9 @@ std::set<fs::path> ImageUsers::names_of(const ImageFile& image) const {
   if (const std::optional<LastUse> last = last_use_of(image)) {
     // If another file has taken its last name, the records there are that file's now.
     const std::optional<vm::FileIdentity> there = identity_at(last->path);
-    const bool was_renamed =
-        !there && (file.born_ns() != 0 || has_last_name(image, last->path.lexically_relative(folder_)));
+    // If nothing tells a renamed file from a new one with a deleted one's inode, a refusal is the lesser harm.
+    const bool was_renamed = !there && (file.born_ns() != 0 || !can_have_last_name(image) ||
+                                        has_last_name(image, last->path.lexically_relative(folder_)));
     if (was_renamed || (there && is_same_file(*there, file))) names.insert(last->path);
   }
   if (image.has_hard_links()) add_recorded_names(folder_, file, names);

@@ -1,0 +1,65 @@
+// Writes the end file of the holder that stands for this process in the VM's newest claim.
+#include "qemu/power_off_note.h"
+
+#include <sched.h>
+
+#include <thread>
+
+#include "base/log.h"
+#include "base/scheduling.h"
+#include "storage/claim_files.h"
+#include "storage/folder/folder.h"
+
+namespace baton::qemu {
+namespace {
+
+// An agent that was adopting the process may yet name it in a later claim, and die.
+constexpr Duration kLookAgainAfter = 1s;
+
+bool stands_for(const claims::Holder& holder, const HostName& host, const vm::Standing& standing) {
+  return host.is(holder.host()) && holder.vm_id() == standing.identity().vm_id() &&
+         holder.lineage() == standing.identity().lineage() && holder.epoch() == standing.epoch() &&
+         holder.arrived_by() == standing.arrived_by();
+}
+
+void write_note(const hypervisor::VmArguments& arguments, const vm::Standing& standing) {
+  const storage::Folder folder(arguments.image_dir.parent_path());
+  folder.require(ClusterId{standing.identity().cluster_id()});
+  const std::string claims = storage::claims_folder(arguments.vm);
+  const std::optional<std::string> text = folder.read(storage::numbered(claims, folder.newest(claims, 0)));
+  claims::Claim claim;
+  if (!text || !storage::from_text(*text, claim)) return;
+  claims::End end;
+  end.set_powered_off(true);
+  for (const claims::Holder& holder : claim.holders()) {
+    const std::string name = storage::end_file(arguments.vm, holder);
+    if (stands_for(holder, arguments.host, standing) && !folder.read(name)) folder.create(name, storage::to_text(end));
+  }
+}
+
+void complain(const VmName& vm, const std::exception& error) {
+  log::warning("cannot note the guest's power-off on the storage", {{"vm", vm.value}, {"why", error.what()}});
+}
+
+[[noreturn]] void keep_writing(const hypervisor::VmArguments& arguments, const vm::Standing& standing) {
+  set_haste(Haste::kNone);
+  // It changes the umask.
+  ::unshare(CLONE_FS);
+  for (bool complained = false;; std::this_thread::sleep_for(kLookAgainAfter)) {
+    try {
+      write_note(arguments, standing);
+    } catch (const std::exception& error) {
+      if (!std::exchange(complained, true)) complain(arguments.vm, error);
+    }
+  }
+}
+
+}  // namespace
+
+void note_power_off(const hypervisor::VmArguments& arguments, const vm::Standing& standing) try {
+  std::thread(keep_writing, arguments, standing).detach();
+} catch (const std::system_error& error) {
+  complain(arguments.vm, error);
+}
+
+}  // namespace baton::qemu
