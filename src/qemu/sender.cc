@@ -72,6 +72,8 @@ std::vector<uint32_t> Sender::hung() const {
 std::string Sender::trouble() const {
   if (machine_.hangs()) return "QEMU has not answered for " + baton::to_string(hypervisor::kLongestSilenceOfQemu);
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
+  // It could not be opened again, so a pause could be neither finished nor undone.
+  if (machine_.has_corrupt_disk()) return "QEMU has found one of the guest's disks to be corrupt";
   if (!images_.trouble.empty()) return images_.trouble;
   if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
   if (machine_.migration() == "failed") return "QEMU's migration failed: " + machine_.last_error();
@@ -80,7 +82,12 @@ std::string Sender::trouble() const {
   return went_ahead ? "QEMU had begun its switchover, so the pause could be undone only by starting again" : "";
 }
 
+std::string Sender::remedy() const {
+  return machine_.has_corrupt_disk() ? "stop the guest, and repair the image with qemu-img check" : images_.remedy;
+}
+
 void Sender::start_streams() {
+  flush_ahead_.emplace(machine_.images().files());
   images_ = {};
   name_check_.emplace(machine_.images());
   stream_.emplace(shared_);
@@ -97,6 +104,7 @@ void Sender::start_streams() {
 }
 
 void Sender::close() {
+  flush_ahead_.reset();
   images_ = {};
   name_check_.reset();
   read_.reset();
@@ -260,6 +268,12 @@ vm::DeviceStatus& Sender::report() {
   } else {
     status.set_dirty_bytes(std::max<uint64_t>(dirty_.at(Time::clock::now(), machine_.pass_began()).count(), 1));
     status.set_stop_copy_bytes(kMachineState.count());
+    const v1::QemuSettings& settings = machine_.spec().qemu();
+    const FlushTimes flushes = flush_ahead_->times();
+    const bool emulated = std::string_view(machine_.accelerator()) == kEmulation;
+    status.set_stop_us(to_us(flushes.lasting() + time_to_load(settings, emulated)));
+    status.set_resume_us(to_us(time_to_start_queues(settings)));
+    status.set_delay_us(to_us(flushes.delay(Time::clock::now())));
   }
   return status;
 }

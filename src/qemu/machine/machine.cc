@@ -268,6 +268,7 @@ bool Machine::is_parked() const {
 void Machine::on_event(const std::string& name, const nlohmann::json& data) {
   if (name == "MIGRATION") migration_ = data.at("status");
   if (name == "SHUTDOWN") powered_off_ = data.at("guest");
+  if (name == "BLOCK_IMAGE_CORRUPTED") has_corrupt_disk_ |= data.value("fatal", false);
   if (name == "MIGRATION_PASS") {
     ++passes_;
     pass_began_ = Time::clock::now();

@@ -53,6 +53,7 @@ class Machine {
   void stop_insisting() { insists_ = false; }
   void stop();
   bool has_run() const { return has_run_; }
+  bool has_corrupt_disk() const { return has_corrupt_disk_; }
   bool should_run() const { return should_run_; }
   // It is known to run, with no command on its way that would stop it. QEMU says RESUME a moment before its
   // migration sees the guest as running, so `cont` must have been answered too.
@@ -113,6 +114,7 @@ class Machine {
   Time press_power_button_at_ = kNever;
   Time guest_announces_at_ = kNever;
   bool powered_off_ = false;
+  bool has_corrupt_disk_ = false;
   bool hurried_ = false;
   // The line that QEMU is writing to its standard error.
   std::string error_line_;
