@@ -1,4 +1,4 @@
-"""A FUSE mount over one file, whose reads can fail and whose flushes can be slow or fail."""
+"""A FUSE mount over one file, whose reads can fail and whose flushes can be slow."""
 
 import contextlib
 import ctypes
@@ -18,7 +18,6 @@ class FaultyFile:
     def __init__(self, path):
         self.path = path
         self.reads_to_fail = self.failed_reads = self.flush_s = 0
-        self.flushes_fail = False
 
     def __enter__(self):
         if os.geteuid() != 0 or not os.access("/dev/fuse", os.W_OK):
@@ -59,8 +58,6 @@ class FaultyFile:
             return struct.pack("<Q2I", 0, DIRECT_IO, 0)
         if operation == FSYNC:
             time.sleep(self.flush_s)
-            if self.flushes_fail:
-                raise OSError(errno.EIO, "")
             return b""
         if operation not in (READ, WRITE):
             raise OSError(errno.ENOSYS, "")

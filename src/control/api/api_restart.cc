@@ -80,7 +80,7 @@ absl::Status check_restartable(const Parts& parts, const Vm& vm, bool elsewhere)
   const cluster::VmRecord& record = vm.record;
   if (!record.migration().empty())
     return refused("VM {} is migrating; wait for migration {} or cancel it", vm.name, record.migration());
-  if (parts.views.state_of(vm) != v1::Vm::RUNNING)
+  if (parts.views.state_if_responsive(vm) != v1::Vm::RUNNING)
     return refused("VM {0} is not running; `baton vm show {0}` says what it waits for", vm.name);
   if (!should_run(record)) {
     return refused(

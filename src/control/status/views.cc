@@ -124,6 +124,11 @@ std::string Views::wait_after_restore(const Vm& vm) const {
 }
 
 v1::Vm::State Views::state_of(const Vm& vm) const {
+  const v1::Vm::State state = state_if_responsive(vm);
+  return state == v1::Vm::RUNNING && reports_.is_unresponsive(vm) ? v1::Vm::UNKNOWN : state;
+}
+
+v1::Vm::State Views::state_if_responsive(const Vm& vm) const {
   const Migration* moving = fleet_.migration(vm.record.migration());
   if (vm.record.deleting() || (moving && moving->record.deletes_vm())) return v1::Vm::DELETING;
   if (!context_.is_current(vm.record)) return is_missing(vm) ? v1::Vm::MISSING : v1::Vm::UNKNOWN;

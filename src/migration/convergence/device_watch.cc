@@ -79,12 +79,21 @@ void DeviceWatch::on_status(Time now, const vm::DeviceStatus& status) {
   device.initial = Bytes{status.initial_bytes()};
   device.dirty = Bytes{status.dirty_bytes()};
   device.stop_copy = Bytes{status.stop_copy_bytes()};
+  if (status.stop_us() != 0) on_times(device, status);
   if (device.declared && device.initial.none()) {
     device.declared = false;
     std::erase_if(device.loading, [&](const Batch& batch) { return batch.end > device.offset; });
     add_batch(device, device.offset, now);
     if (device.offset == 0) device.load_time = Duration::zero();
   }
+}
+
+void DeviceWatch::on_times(Device& device, const vm::DeviceStatus& status) {
+  device.stop_time = from_us(status.stop_us());
+  device.resume_time = std::max(device.resume_time, from_us(status.resume_us()));
+  stop_time_ = std::ranges::max_element(devices_, {}, &Device::stop_time)->stop_time;
+  resume_time_ = std::max(resume_time_, device.resume_time);
+  stop_delay_ = from_us(status.delay_us());
 }
 
 bool DeviceWatch::on_loading(Time now, const peer::Loading& loading) {

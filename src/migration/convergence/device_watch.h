@@ -22,7 +22,7 @@ class DeviceWatch {
   };
 
   struct Device {
-    // These four are what its spec declares.
+    // These four are what its spec declares, though a real guest's process reports the times itself.
     bool can_regrow = false;
     Bytes final_size;
     Duration stop_time{};
@@ -71,6 +71,8 @@ class DeviceWatch {
   // Devices work in parallel, so each of these is the slowest device's time. To stop, and to run again on either host.
   Duration stop_time() const { return stop_time_; }
   Duration resume_time() const { return resume_time_; }
+  // What flushing a real guest's disks would add to the first just now. It may pass, so it is waited out.
+  Duration stop_delay() const { return stop_delay_; }
   // Only the VM's process knows it, so it is 0 until precopy has begun.
   Duration time_to_reach() const { return time_to_reach_; }
   void set_time_to_reach(Duration time) { time_to_reach_ = time; }
@@ -99,6 +101,8 @@ class DeviceWatch {
   uint32_t regrowths() const { return regrowths_; }
 
  private:
+  void on_times(Device& device, const vm::DeviceStatus& status);
+
   template <typename Predicate>
   std::vector<uint32_t> those(Predicate predicate) const;
 
@@ -108,6 +112,7 @@ class DeviceWatch {
   std::vector<Device> devices_;
   Duration stop_time_;
   Duration resume_time_;
+  Duration stop_delay_{};
   Duration time_to_reach_{};
   uint32_t regrowths_ = 0;
 };

@@ -1,0 +1,67 @@
+"""A real guest whose disk fails or is slow as it changes hosts."""
+
+import math
+
+import pytest
+from support.cluster import eventually
+from support.faulty_file import FaultyFile
+from support.real_guests import Guest, fill_with_images, qemu_img
+
+PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
+
+
+@pytest.fixture
+def disk(tmp_path):
+    (tmp_path / "images").mkdir()
+    for name in ("db.qcow2", "second.qcow2"):
+        qemu_img("create", "-f", "qcow2", fill_with_images(tmp_path / "images") / name, "8M")
+    with FaultyFile(tmp_path / "images/db.qcow2") as faulty:
+        yield faulty
+
+
+@pytest.fixture
+def guest(disk, start_cluster):
+    cluster = start_cluster("--images", disk.path.parent, "--hosts", 2)
+    guest = Guest(cluster, "db", "--disk", "db.qcow2", "--disk", "second.qcow2")
+    assert guest.ask("write 1 11") == "ok"
+    guest.boot = guest.stat().boot
+    return guest
+
+
+def assert_sound(guest):
+    assert (guest.ask("write 2 22"), guest.ask("read 1")) == ("ok", "ok 11")
+    guest.cluster.run("migrate", "db", *PATIENT)
+    assert (guest.ask("read 2"), guest.stat().boot) == ("ok 22", guest.boot)
+
+
+def migrate_with_failing_reads(guest, disk, count):
+    """An idle guest reads nothing, and both QEMUs have the image open by the time of the pause."""
+    give_test_points(guest.cluster, "host-0")
+    with held(guest.cluster, "db", "host-1", "host-0", "paused") as migration:
+        disk.reads_to_fail = count
+    return migration
+
+
+def test_a_guest_arrives_with_a_working_disk_though_a_read_fails_in_the_handover(guest, disk):
+    guest.cluster.await_state("migration", migrate_with_failing_reads(guest, disk, 1), "COMPLETED")
+    assert disk.failed_reads == 1
+    assert_sound(guest)
+
+
+def test_a_guest_runs_on_neither_host_until_its_disk_can_be_read_again(guest, disk):
+    cluster, migration = guest.cluster, migrate_with_failing_reads(guest, disk, math.inf)
+    source_tries = lambda: "qemu_will_not_run" in (cluster.dir / "host-0/log").read_text()
+    eventually(lambda: source_tries() or cluster.host_of("db") != "host-0", "the handover to end")
+    assert cluster.host_of("db") == "host-0"
+    disk.reads_to_fail = 0
+    cluster.await_state("migration", migration, "COMPLETED", "FAILED")
+    assert_sound(guest)
+
+
+def test_a_guest_is_not_paused_for_a_flush_that_its_budget_has_no_time_for(guest, disk):
+    disk.flush_s = 2
+    refused = guest.cluster.json("migrate", "db", "--pause-budget", "2s", "--deadline", "10m", status=1)
+    assert refused["failure"]["advice"].startswith("allow a pause of")
+    assert not refused.get("tally", {}).get("pauses_undone")
+    disk.flush_s = 0
+    assert_sound(guest)
