@@ -9,9 +9,11 @@
 
 #include "hypervisor/handover/backend.h"
 #include "qemu/dirty_estimate.h"
+#include "qemu/flush_ahead.h"
 #include "qemu/machine/machine.h"
 #include "qemu/memory_digest.h"
 #include "qemu/name_check.h"
+#include "qemu/pause_cost.h"
 #include "qemu/stream.h"
 
 namespace baton::qemu {
@@ -28,11 +30,11 @@ class Sender final : public handover::Sender {
   }
   std::vector<uint32_t> hung() const override;
   std::string trouble() const override;
-  std::string remedy() const override { return images_.remedy; }
+  std::string remedy() const override;
   vm::Devices take_statuses() override { return std::exchange(statuses_, {}); }
   Duration time_to_reach() const override { return {}; }
   // Cancelling a migration and saying `cont` took up to this long in a prototype.
-  Duration time_to_resume() const override { return 7ms; }
+  Duration time_to_resume() const override { return 7ms + time_to_start_queues(machine_.spec().qemu()); }
 
   void open(uint64_t attempt, const vm::BeginPrecopy& begin) override { machine_.history().on_attempt(attempt, begin); }
   void close() override;
@@ -74,6 +76,8 @@ class Sender final : public handover::Sender {
   // Each attempt begins with one, and keeps what it found.
   std::optional<NameCheck> name_check_;
   NameCheck::Result images_;
+  // For as long as there is a stream.
+  std::optional<FlushAhead> flush_ahead_;
   // From prepare_to_stop() until the pause is called off or undone.
   bool pausing_ = false;
   bool has_run_ = false;

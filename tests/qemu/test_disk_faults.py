@@ -5,9 +5,7 @@ import math
 import pytest
 from support.cluster import eventually
 from support.faulty_file import FaultyFile
-from support.real_guests import Guest, fill_with_images, qemu_img
-
-PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
+from support.real_guests import PATIENT, Guest, fill_with_images, give_test_points, held, qemu_img
 
 
 @pytest.fixture

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import stat
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -104,13 +105,23 @@ def test_a_guest_does_not_move_to_a_host_where_the_name_is_another_files(cluster
 def test_a_name_that_changes_and_changes_back_misleads_nobody(cluster, images, tmp_path):
     # The name is put right as the destination starts QEMU: after it has looked the name up, and before the source does.
     qemu = tmp_path / "qemu-system-x86_64"
-    qemu.write_text(f'#!/bin/bash\nmv {images}/db.raw{{.kept,}} 2>/dev/null\nexec {shutil.which(qemu.name)} "$@"\n')
+    qemu.write_text(f'#!/bin/bash\n[[ $* = *-incoming* ]] && kill -STOP $$\nexec {shutil.which(qemu.name)} "$@"\n')
     qemu.chmod(0o755)
     cluster.restart("host-1", environment={"PATH": f"{tmp_path}:{os.environ['PATH']}"})
     create(cluster, "db", "--disk", "db.raw")
     guest = Guest.existing(cluster, "db")
     [source], disk = guest.qemu_pids(), replace_with_a_copy(images / "db.raw").stat().st_ino
-    cluster.run("migrate", "db", *PATIENT)
+    migration = cluster.json("migrate", "db", "--no-wait", *PATIENT)["name"]
+
+    def let_qemu_start():
+        for pid, command in cluster.processes("host-1").items():
+            if str(qemu) in command:
+                with contextlib.suppress(FileNotFoundError):
+                    (images / "db.raw.kept").rename(images / "db.raw")
+                os.kill(pid, signal.SIGCONT)
+        return cluster.json("migration", "show", migration)["state"] == "COMPLETED"
+
+    eventually(let_qemu_start, "the migration to complete")
     [destination] = set(guest.qemu_pids()) - {source}
     assert disks_of(destination) == {disk} and ANOTHER_FILE in (cluster.dir / "host-1/log").read_text()
 
@@ -148,7 +159,6 @@ def test_a_guest_of_the_last_release_moves_only_onto_its_own_disks(cluster, imag
 
 
 @needs_release("0ce8a3db")
-@pytest.mark.xfail(strict=True, reason="an old process keeps no trace of which kernel it has loaded")
 def test_a_guest_of_the_last_release_does_not_move_onto_a_kernel_that_is_older_than_itself(cluster, images):
     shutil.copy(images / "kernel", images / "next")
     run_agent_as(cluster, "host-0", programs_of("0ce8a3db") / "baton-host")
@@ -171,6 +181,22 @@ def test_a_stopped_guests_disk_is_its_own_under_any_name(cluster, images, give_n
         assert "belongs to VM db" in refusal(cluster, "other", *flags)
     (images / "db.raw.owner").unlink()
     create(cluster, "other", "--disk", "other.raw")
+
+
+def test_a_renamed_disk_stays_its_guests_without_times_of_creation_or_extended_attributes(
+    images, tmp_path, start_cluster
+):
+    if os.geteuid() != 0 or not shutil.which("bindfs") or not os.access("/dev/fuse", os.W_OK):
+        pytest.skip("this needs root, FUSE and bindfs")
+    (tmp_path / "mount").mkdir()
+    subprocess.run(["bindfs", "--xattr-none", "-o", "entry_timeout=0", images, tmp_path / "mount"], check=True)
+    try:
+        cluster = start_cluster("--images", tmp_path / "mount", "--hosts", 1)
+        create_stopped(cluster, "db", "--disk", "db.raw")
+        (images / "db.raw").rename(images / "other.raw")
+        assert "belongs to VM db" in refusal(cluster, "other", "--disk", "other.raw")
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path / "mount"], check=True)
 
 
 def test_an_owner_link_of_the_last_release_covers_hard_links_and_still_lets_its_guest_start(cluster, images):

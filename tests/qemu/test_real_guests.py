@@ -15,11 +15,9 @@ from pathlib import Path
 import pytest
 from support.api import Api
 from support.cluster import PATIENCE_S, SMALL, Cluster, eventually
-from support.real_guests import BOOT, Guest, fill_with_images, own_network, qemu_img
+from support.real_guests import BOOT, PATIENT, Guest, fill_with_images, give_test_points, held, own_network, qemu_img
 
 BUSY = "fill=16 hot=4 dirty=2048 disk_load=1"
-# The emulated guests of many tests may share a few cores.
-PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
 
 
 @pytest.fixture(scope="module")
@@ -107,25 +105,6 @@ def test_a_guest_stops_starts_and_restarts_and_keeps_what_it_has_synced(cluster,
     cluster.run("vm", "start", "db")
     assert cluster.json("vm", "stop", "db", "--force")[0]["state"] == "STOPPED"
     assert not guest.qemu_pids()
-
-
-@contextlib.contextmanager
-def held(cluster, vm, to, host, phase):
-    """Begins to move a VM, and yields while the agent of that host, which has test points, stands at the phase."""
-    points = cluster.dir / "points"
-    (points / "runner.sock").unlink(missing_ok=True)
-    (points / f"{host}-{phase}").touch()
-    with socket.create_server(str(points / "runner.sock"), family=socket.AF_UNIX) as runner:
-        runner.settimeout(PATIENCE_S)
-        migration = cluster.json("migrate", vm, "--to", to, "--no-wait", *PATIENT)["name"]
-        with runner.accept()[0]:
-            yield migration
-
-
-def give_test_points(cluster, *hosts):
-    (cluster.dir / "points").mkdir()
-    for host in hosts:
-        cluster.restart(host, "--test-points", str(cluster.dir / "points"))
 
 
 @contextlib.contextmanager

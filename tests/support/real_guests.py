@@ -17,6 +17,8 @@ from workload import REPOSITORY
 from support.cluster import PATIENCE_S, PROGRAMS, eventually
 
 BOOT = "console=ttyS0 quiet mitigations=off cryptomgr.notests no_timer_check tsc=reliable"
+# The emulated guests of many tests may share a few cores.
+PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
 Stat = collections.namedtuple("Stat", "boot pages bad_pages blocks bad_blocks answers bad_answers")
 
 
@@ -59,6 +61,25 @@ def own_network(bridge, address):
             yield
         finally:
             libc.setns(before.fileno(), clone_newnet)
+
+
+@contextlib.contextmanager
+def held(cluster, vm, to, host, phase):
+    """Begins to move a VM, and yields while the agent of that host, which has test points, stands at the phase."""
+    points = cluster.dir / "points"
+    (points / "runner.sock").unlink(missing_ok=True)
+    (points / f"{host}-{phase}").touch()
+    with socket.create_server(str(points / "runner.sock"), family=socket.AF_UNIX) as runner:
+        runner.settimeout(PATIENCE_S)
+        migration = cluster.json("migrate", vm, "--to", to, "--no-wait", *PATIENT)["name"]
+        with runner.accept()[0]:
+            yield migration
+
+
+def give_test_points(cluster, *hosts):
+    (cluster.dir / "points").mkdir()
+    for host in hosts:
+        cluster.restart(host, "--test-points", str(cluster.dir / "points"))
 
 
 class Guest:

@@ -71,6 +71,8 @@ struct Situation {
   }
   Duration stop_and_resume() const { return devices.stop_time() + devices.resume_time() + kWakeUps; }
   Duration predicted_pause() const { return predict_pause(time_to_send(left()), devices.time_to_load_rest()); }
+  Duration pause_with_flush() const { return predicted_pause() + devices.stop_delay(); }
+  bool waits_for_flush() const { return devices.stop_delay() > 0s && fits() && !fits(pause_with_flush()); }
   // Once a prediction has been wrong, what more rounds could remove counts double, for as long as a throttle could.
   Duration cautious_pause() const {
     return predicted_pause() + (limits.wary && !limits.throttle_is_spent ? time_to_copy() : Duration{});

@@ -106,6 +106,7 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
     trouble_.clear();
     asked_to_describe_ = false;
   }
+  if (event.has_identified()) identified_ = event.identified();
   if (event.has_described() && unrecorded_) description_ = event.described();
   if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
   if (event.has_renounced()) renounced_ = std::max(renounced_, event.attempt());
@@ -141,6 +142,7 @@ void Custody::on_guest_gone(const vm::Event& event, Actions& actions) {
   lose_attempt(actions);
   if (event.has_never_ran()) return record_never_ran(event.attempt());
   actions.note("guest_powered_off");
+  powered_off_ = event.powered_off();
   record_powered_off();
 }
 
@@ -172,6 +174,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   if (std::exchange(power_is_cut_, false)) record_powered_off();
   claim_.on_process_ended();
   standing_.Clear();
+  identified_.reset();
   take_off_list();
   renouncing_ = renounced_ = 0;
   asked_to_shut_down_ = false;
@@ -281,6 +284,8 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   change.set_attempt(attempt);
   if (kind == Change::REMOVE || kind == Change::STOPPED || kind == Change::POWERED_OFF)
     change.set_epoch(record().epoch());
+  if (kind == Change::STOPPED && powered_off_ && record_describes(*powered_off_))
+    change.set_guest_powered_off(powered_off_->epoch() == record().epoch());
   if (kind == Change::CLAIM) journal_.on_claim(change);
   if (kind == Change::CLAIM && destination_) {
     change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));
@@ -308,9 +313,9 @@ bool Custody::owns() const {
          record().epoch() == standing_.epoch();
 }
 
-bool Custody::record_describes_process() const {
-  return view_.has_record() && host_.cluster.is(standing_.identity().cluster_id()) &&
-         describes(record(), host_.name.value, bare_copy());
+bool Custody::record_describes(const vm::Standing& process) const {
+  return view_.has_record() && host_.cluster.is(process.identity().cluster_id()) &&
+         describes(record(), host_.name.value, bare_copy_of(process));
 }
 
 vm::Identity Custody::identity() const {
@@ -322,11 +327,11 @@ vm::Identity Custody::identity() const {
   return identity;
 }
 
-cluster::Copy Custody::bare_copy() const {
+cluster::Copy Custody::bare_copy_of(const vm::Standing& process) {
   cluster::Copy copy;
-  copy.set_vm_id(standing_.identity().vm_id());
-  copy.set_lineage(standing_.identity().lineage());
-  copy.set_epoch(standing_.epoch());
+  copy.set_vm_id(process.identity().vm_id());
+  copy.set_lineage(process.identity().lineage());
+  copy.set_epoch(process.epoch());
   return copy;
 }
 

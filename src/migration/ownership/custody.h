@@ -128,10 +128,12 @@ class Custody {
   bool record_holds(AttemptNumber attempt) const { return attempt.is(record().attempt().number()); }
   bool owns() const;
   // See describes() in generations.h.
-  bool record_describes_process() const;
+  bool record_describes(const vm::Standing& process) const;
+  bool record_describes_process() const { return record_describes(standing_); }
   vm::Identity identity() const;
   // Only what tells the process from other copies.
-  cluster::Copy bare_copy() const;
+  static cluster::Copy bare_copy_of(const vm::Standing& process);
+  cluster::Copy bare_copy() const { return bare_copy_of(standing_); }
 
   const HostFacts& host_;
   storage::Claimant claim_;
@@ -151,6 +153,9 @@ class Custody {
 
   Process process_ = Process::kNone;
   vm::Standing standing_;
+  // Which copy a process is that has not said so itself; and the last whose guest switched itself off.
+  std::optional<vm::Standing> identified_;
+  std::optional<vm::Standing> powered_off_;
   bool unrecorded_ = false;
   // What an unrecorded process says of itself, once it has ended its attempt.
   bool asked_to_describe_ = false;

@@ -41,9 +41,9 @@ Custody::Wish Custody::reconcile(Time now, Actions& actions) {
   if (process_ == Process::kSpent) return with_spent_process(actions);
   if (destination_ && record_holds(destination_->attempt())) follow_power_cut(actions);
   // A process that was adopted may turn out to be another VM of the same name.
-  const bool started_here = newest_epoch_started_ != 0;
-  if (process_ == Process::kSilent && started_here && record().deleting()) kill("the VM is being deleted", actions);
-  if (process_ == Process::kSilent && started_here) follow_power_cut(actions);
+  const bool is_this_vm = newest_epoch_started_ != 0 || (identified_ && record_describes(*identified_));
+  if (process_ == Process::kSilent && is_this_vm && record().deleting()) kill("the VM is being deleted", actions);
+  if (process_ == Process::kSilent && is_this_vm) follow_power_cut(actions);
   return std::nullopt;
 }
 

@@ -148,7 +148,12 @@ bool started(VmRecord& record, const HostName& host, RunNumber run, const Change
 
 bool stopped(VmRecord& record, const HostName& host, const Change& change) {
   const bool is_late = change.epoch() != 0 && change.epoch() != record.epoch();
-  if (!host.is(record.owner()) || is_late || record.running_run() == 0) return false;
+  if (!host.is(record.owner()) || is_late) return false;
+  // It must stay off even if its host never reaches the storage again.
+  const bool shuts_down =
+      change.guest_powered_off() && hypervisor::is_real_guest(record.spec()) && record.power() == VmRecord::ON;
+  if (shuts_down) record.set_power(VmRecord::SHUT_DOWN);
+  if (record.running_run() == 0) return shuts_down;
   record.clear_running_run();
   return true;
 }

@@ -154,7 +154,7 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
   const Time next_tick = host_.next_tick(situation.now);
   if (flow_.round == 0 && situation.now < due()) return next_tick;
   const bool may_pause = armed_ && claimed_ && situation.now >= no_pause_before_ && !situation.waits_for_cap() &&
-                         situation.has_time_to_stop();
+                         situation.has_time_to_stop() && !situation.waits_for_flush();
   const bool converged = convergence_.advance(situation, armed_, may_pause, demand_, actions);
   std::optional<cluster::Ending> verdict = legacy_verdict();
   if (!verdict) verdict = convergence_.verdict(situation);
@@ -165,6 +165,12 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
                       fmt::format("time ran out after {}: most of the store's voters had yet to hear of the attempt",
                                   to_string(situation.age)),
                       "see \"Hosts are awaited\" in the runbook");
+  }
+  if (is_late && situation.waits_for_flush()) {
+    verdict = failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                            fmt::format("time ran out after {}: flushing the guest's disks takes too long for a pause of {}",
+                                        to_string(situation.age), to_string(limits_.pause_budget)),
+                            "check the shared storage, or allow a longer pause");
   }
   if (is_late && !claim_obstacle_.empty()) {
     verdict = failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
@@ -236,7 +242,7 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
   if (!gate_open || !flow_.room_to_pause || clearing) return situation.now + host_.tick / 16;
   // The prediction leaves a fifth of the budget spare, and a claim may have half of that.
   const Duration excess = claim_time_ - limits_.pause_budget / 10;
-  claim_is_too_slow_ = excess > Duration::zero() && !situation.fits(situation.predicted_pause() + excess);
+  claim_is_too_slow_ = excess > Duration::zero() && !situation.fits(situation.pause_with_flush() + excess);
   if (claim_is_too_slow_) {
     give_turn_back(actions);
     return no_pause_before_ = situation.now + kWaitForFasterStorage;
@@ -286,7 +292,7 @@ void Source::pause(const Situation& situation, Actions& actions) {
   limits_.pause_budget = std::min(limits_.pause_budget, limits_.allowance - guest_lost());
   convergence_.on_pause(situation.now);
   regrew_in_pause_.clear();
-  tally_.set_predicted_pause_us(to_us(situation.predicted_pause()));
+  tally_.set_predicted_pause_us(to_us(situation.pause_with_flush()));
   demand_.urgency = Urgency::kPaused;
   demand_.pause_transfer = situation.time_to_send(situation.left());
   demand_.pause_size = situation.left();
