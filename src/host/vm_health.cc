@@ -48,8 +48,10 @@ std::optional<vm::Command> VmHealth::look(Time now) {
 std::string VmHealth::warning(Time now) const {
   std::vector<std::string> parts;
   if (unresponsive()) {
-    parts.push_back(fmt::format("its process does not answer, so its guest may not be running, and {}; "
-                                "`baton vm restart` starts another", migration::kCannotMigrate));
+    parts.push_back(
+        fmt::format("its process does not answer, so its guest may not be running, and {}; "
+                    "`baton vm restart` starts another",
+                    migration::kCannotMigrate));
   } else if (!hung_devices_.empty()) {
     parts.push_back(migration::name_devices(hung_devices_) + " hung, so " + migration::kCannotMigrate);
   }

@@ -26,6 +26,8 @@ constexpr Duration kRedialAfter = 10ms;
 constexpr Duration kLongestWaitToReap = 1s;
 // A process that is well says `found` within milliseconds.
 constexpr Duration kIdentifyAfter = 1s;
+// In the run folder: which copy the process is, since it may be unable to tell the next agent itself.
+constexpr const char* kIdentityFile = "identity";
 
 Descriptor open_pidfd(pid_t pid) {
   return Descriptor{static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))};
@@ -215,11 +217,10 @@ void VmProcess::attach(Descriptor socket) {
 }
 
 void VmProcess::identify() {
-  std::optional<vm::Standing> copy = folder_.noted_identity();
-  if (!copy) return;
+  std::ifstream file(folder_.path() / kIdentityFile);
   vm::Event event;
-  *event.mutable_identified() = *std::move(copy);
-  callbacks_.on_event(event);
+  if (event.mutable_identified()->ParseFromIstream(&file) && event.identified().has_identity())
+    callbacks_.on_event(event);
 }
 
 void VmProcess::disconnect() {
@@ -273,8 +274,11 @@ void VmProcess::kill() {
 // Commands wait for the end of the agent's present turn, so that the process wakes once for all of them.
 void VmProcess::send(const vm::Command& command) {
   if (!channel_ || (killed_ && !command.has_attach())) return;
-  if (command.has_start() || command.has_receive())
-    asio::post(workers_->launcher, [folder = folder_, copy = copy_begun_by(command)] { folder.note_identity(copy); });
+  if (command.has_start() || command.has_receive()) {
+    asio::post(workers_->launcher, [path = folder_.path() / kIdentityFile, copy = copy_begun_by(command)] {
+      std::ofstream(path) << copy.SerializeAsString();
+    });
+  }
   channel_->queue(command);
   if (is_urgent(command)) {
     flush();

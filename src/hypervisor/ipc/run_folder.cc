@@ -14,7 +14,6 @@ namespace baton::hypervisor {
 namespace {
 
 constexpr const char* kLockFile = "lock";
-constexpr const char* kIdentityFile = "identity";
 constexpr int kBacklog = 64;
 
 // A socket's path may have only 107 bytes, so this reaches the folder through a descriptor.
@@ -80,16 +79,6 @@ std::optional<pid_t> RunFolder::noted_pid() const {
   pid_t pid = 0;
   std::ifstream(path_ / kLockFile) >> pid;
   return pid > 0 ? std::optional(pid) : std::nullopt;
-}
-
-void RunFolder::note_identity(const vm::Standing& standing) const {
-  std::ofstream(path_ / kIdentityFile) << standing.SerializeAsString();
-}
-
-std::optional<vm::Standing> RunFolder::noted_identity() const {
-  std::ifstream file(path_ / kIdentityFile);
-  vm::Standing standing;
-  return standing.ParseFromIstream(&file) && standing.has_identity() ? std::optional(standing) : std::nullopt;
 }
 
 Descriptor RunFolder::listen(const char* socket) const {

@@ -8,7 +8,6 @@
 #include <optional>
 
 #include "base/descriptor.h"
-#include "baton/vm.pb.h"
 
 namespace baton::hypervisor {
 
@@ -37,9 +36,6 @@ class RunFolder {
   // A VM's process writes its pid in the lock's file before it takes any command.
   static void note_own_pid(int lock);
   std::optional<pid_t> noted_pid() const;
-  // The agent that starts a process notes which copy that is, since it may be unable to tell the next agent itself.
-  void note_identity(const vm::Standing& standing) const;
-  std::optional<vm::Standing> noted_identity() const;
 
   // Neither blocks. The first throws std::system_error, and the second is empty if nothing listens.
   Descriptor listen(const char* socket) const;

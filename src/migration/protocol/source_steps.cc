@@ -167,10 +167,11 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
                       "see \"Hosts are awaited\" in the runbook");
   }
   if (is_late && situation.waits_for_flush()) {
-    verdict = failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
-                            fmt::format("time ran out after {}: flushing the guest's disks takes too long for a pause of {}",
-                                        to_string(situation.age), to_string(limits_.pause_budget)),
-                            "check the shared storage, or allow a longer pause");
+    verdict =
+        failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                      fmt::format("time ran out after {}: flushing the guest's disks takes too long for a pause of {}",
+                                  to_string(situation.age), to_string(limits_.pause_budget)),
+                      "check the shared storage, or allow a longer pause");
   }
   if (is_late && !claim_obstacle_.empty()) {
     verdict = failed_ending(v1::REASON_DEADLINE, Retry::kUseless,

@@ -19,7 +19,8 @@ void add_memory(CommandLine& command, uint64_t bytes, int file) {
 void add_disk(CommandLine& command, const Disks::Disk& disk, int boot_index) {
   command.add("-blockdev", disk.options.dump());
   // The guest hears of an error. By default QEMU would stop it instead, which also opens the gate.
-  command.add("-device", fmt::format("virtio-blk-pci,id={},drive={},bootindex={},werror=report,rerror=report", disk.device, disk.node(), boot_index));
+  command.add("-device", fmt::format("virtio-blk-pci,id={},drive={},bootindex={},werror=report,rerror=report",
+                                     disk.device, disk.node(), boot_index));
 }
 
 // QEMU is given no name, which might lead to another file by the time that it looks.

@@ -33,12 +33,12 @@ constexpr uint64_t kRun = kRead | LANDLOCK_ACCESS_FS_EXECUTE;
 constexpr uint64_t kList = LANDLOCK_ACCESS_FS_READ_DIR;
 
 // A socket could reach another guest's console, and a ring could make one.
-constexpr std::array kCallsThatReachOut{SYS_socket,  SYS_socketpair,  SYS_connect, SYS_io_uring_setup, SYS_keyctl,
-                                        SYS_add_key, SYS_request_key, SYS_ptrace,  SYS_tkill,          SYS_pidfd_open,
-                                        SYS_unshare, SYS_setns,       SYS_pidfd_send_signal};
+constexpr std::array kCallsThatReachOut{
+    SYS_socket, SYS_socketpair, SYS_connect,    SYS_io_uring_setup, SYS_keyctl, SYS_add_key,          SYS_request_key,
+    SYS_ptrace, SYS_tkill,      SYS_pidfd_open, SYS_unshare,        SYS_setns,  SYS_pidfd_send_signal};
 constexpr std::array kCallsThatChangeAttributes{
-    SYS_chmod,     SYS_fchmod,    SYS_fchmodat,    SYS_chown,        SYS_fchown,      SYS_lchown,
-    SYS_fchownat,  SYS_utime,     SYS_utimes,      SYS_futimesat,    SYS_utimensat,   SYS_setxattr,
+    SYS_chmod,     SYS_fchmod,    SYS_fchmodat,    SYS_chown,        SYS_fchown,       SYS_lchown,
+    SYS_fchownat,  SYS_utime,     SYS_utimes,      SYS_futimesat,    SYS_utimensat,    SYS_setxattr,
     SYS_lsetxattr, SYS_fsetxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr, SYS_truncate};
 // Their first argument is a process.
 constexpr std::array kCallsOnAProcess{SYS_kill, SYS_tgkill, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_prlimit64};
@@ -54,7 +54,9 @@ long landlock_version() {
 uint64_t governed_access() {
   const long version = landlock_version();
   if (version < 1) return 0;
-  const uint64_t last = version == 1 ? LANDLOCK_ACCESS_FS_MAKE_SYM : version == 2 ? LANDLOCK_ACCESS_FS_REFER : kTruncate;
+  const uint64_t last = version == 1   ? LANDLOCK_ACCESS_FS_MAKE_SYM
+                        : version == 2 ? LANDLOCK_ACCESS_FS_REFER
+                                       : kTruncate;
   return 2 * last - 1;
 }
 

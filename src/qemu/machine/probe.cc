@@ -94,7 +94,9 @@ Abilities probe(Accelerator wanted) {
 }
 
 std::string describe(const Abilities& abilities) {
-  const std::string qemu = "QEMU " + abilities.version + (can_confine_files() ? "" : ", which this kernel's lack of Landlock leaves free to open any file,");
+  const std::string qemu =
+      "QEMU " + abilities.version +
+      (can_confine_files() ? "" : ", which this kernel's lack of Landlock leaves free to open any file,");
   if (abilities.features.contains(kKvm)) return qemu + " runs guests with KVM";
   if (abilities.why_not_kvm.empty()) return qemu + " emulates guests";
   return qemu + " emulates guests, which is slow, since KVM does not work here (" + abilities.why_not_kvm + ")";
