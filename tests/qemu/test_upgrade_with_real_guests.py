@@ -99,9 +99,11 @@ def test_the_old_programs_backup_is_restored_while_the_guests_run(old, tmp_path)
         upgrade_host(site, host)
     restore(site, tmp_path / "backup")
     # No process speaks for a stopped guest, which may have been started since the backup.
-    site.run(
-        "vm", "recover", "stopped", "--etag", site.await_state("vm", "stopped", "MISSING")["etag"], "--timeout", "2m"
-    )
+    etag = site.await_state("vm", "stopped", "MISSING")["etag"]
+    recover = ("vm", "recover", "stopped", "--etag", etag, "--timeout", "2m")
+    # This is always refused, but for that reason only once every host has said which VMs it runs.
+    eventually(lambda: "no journal" in site.run(*recover, "--earlier-journal", status=4).stderr, "the hosts' reports")
+    site.run(*recover)
 
     eventually(lambda: site.listing() == listed, "every VM to be listed as it was")
     assert_no_guest_has_restarted(old)

@@ -14,11 +14,11 @@ With --control the source is upgraded too.
 import contextlib
 import os
 import signal
-import subprocess
 import sys
 import time
 
 import support.cluster
+from rig.bind_mount import BindMount
 from rig.cluster import finish
 from rig.half_upgraded import upgrade_all_but
 from rig.qemu_guests import CONTROL, cluster_with_images, held, qemus_of
@@ -31,15 +31,10 @@ RELEASE = "0ce8a3db"
 @contextlib.contextmanager
 def own_mount(cluster, host):
     """Yields a function that remounts the storage, for that host alone, as "ro" or "rw"."""
-    path = cluster.dir / "mount"
-    path.mkdir()
-    subprocess.run(["mount", "--bind", cluster.dir / "storage", path], check=True)
-    try:
-        cluster.set_flag(host, "--storage-dir", str(path))
+    with contextlib.closing(BindMount(cluster.dir / "storage", cluster.dir / "mount")) as mount:
+        cluster.set_flag(host, "--storage-dir", mount.path)
         cluster.restart(host)
-        yield lambda how: subprocess.run(["mount", "-o", f"remount,bind,{how}", path], check=True)
-    finally:
-        subprocess.run(["umount", "--lazy", path])
+        yield mount.remount
 
 
 def shows():

@@ -11,8 +11,7 @@ Any state but `RUNNING` passes.
 With --control the mount stays writable.
 """
 
-import subprocess
-
+from rig.bind_mount import BindMount
 from rig.cluster import finish
 from rig.powered_site import within
 from rig.qemu_guests import CONTROL, cluster_with_images, qemus_of
@@ -22,15 +21,13 @@ from support.real_guests import Guest
 
 def shows():
     with cluster_with_images() as (cluster, _):
-        mount = cluster.dir / "mount"
-        mount.mkdir()
-        subprocess.run(["mount", "--bind", cluster.dir / "storage", mount], check=True)
+        mount = BindMount(cluster.dir / "storage", cluster.dir / "mount")
         try:
-            cluster.set_flag("host-0", "--storage-dir", str(mount))
+            cluster.set_flag("host-0", "--storage-dir", mount.path)
             cluster.restart("host-0")
             guest = Guest(cluster, "db")
             if not CONTROL:
-                subprocess.run(["mount", "-o", "remount,bind,ro", mount], check=True)
+                mount.remount("ro")
             if cluster.run("vm", "stop", "db", "--force", "--no-wait", status=None).returncode == 4:
                 return False
             eventually(lambda: not qemus_of(cluster, "host-0"), "QEMU to end", 30)
@@ -39,7 +36,7 @@ def shows():
             print("vm restart exits with", cluster.run("vm", "restart", "db", "--no-wait", status=None).returncode)
             return wrong
         finally:
-            subprocess.run(["umount", "--lazy", mount])
+            mount.close()
 
 
 finish(shows)

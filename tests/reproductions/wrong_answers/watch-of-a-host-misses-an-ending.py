@@ -13,14 +13,19 @@ from rig.site_events import SMALL
 def main():
     with Fleet("--hosts", 3) as c:
         c.run("vm", "create", "db", "--on", "host-0", *SMALL, "--devices", 1, "--load", "4s")
-        name = c.json("migrate", "db", "--no-wait")["name"]
-        first = wait(lambda: c.json("migration", "show", name)["destination"], 10)
+        # Under this cap the copy would take longer than a script may, so the cordon comes first.
+        c.run("host", "set", "host-0", "--cap", "100kbit/s")
+        name = c.json("migrate", "db", "--deadline", "10h", "--no-wait")["name"]
+        destination = lambda: c.json("migration", "show", name)["destination"]
+        first = wait(destination, 10)
         command = ["baton", "--dir", c.dir, "migration", "watch", "--json", "--host", "host-0" if CONTROL else first]
         watch = subprocess.Popen(command, stdout=open(c.top + "/watch", "w"))
         c.undo.append(watch.kill)
         states = lambda: [json.loads(line)["state"] for line in open(c.top + "/watch")]
         assert wait(states, 3) == ["RUNNING"]
         c.run("host", "cordon", first, "--reason", "repairs")
+        assert wait(lambda: destination() not in ("", first), 30), "it was not turned away"
+        c.run("host", "set", "host-0", "--cap", "0")
         c.run("migration", "watch", name)
         assert c.runners("db") != [first], "it was not sent elsewhere"
         told = wait(lambda: "COMPLETED" in states(), 10)

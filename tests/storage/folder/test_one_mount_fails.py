@@ -123,7 +123,8 @@ def test_a_fenced_hosts_vm_does_not_stay_down_on_that_host(cluster, fail_mount, 
 @any_fault
 def test_a_drain_of_that_host_says_why_it_waits_and_ends_once_the_mount_is_mended(cluster, fail_mount, fault):
     create(cluster, "db", "host-1")
-    create(cluster, "other", "host-2")
+    # Or an attempt that a busy machine spoils would be followed by one to this host.
+    cluster.run("host", "cordon", "host-2", "--reason", "not a destination")
     with fail_mount(fault):
         cluster.run("drain", "host-1", "--no-wait")
         await_reason(cluster)
@@ -131,6 +132,7 @@ def test_a_drain_of_that_host_says_why_it_waits_and_ends_once_the_mount_is_mende
         assert cluster.ask_guest("host-1", "db", "write 3 333") == "ok"
     assert_db_works_on(cluster, "host-0")
     cluster.run("host", "safe-to-reboot", "host-1", "--wait", "1m")
+    assert "shared storage" not in cluster.run("host", "show", "host-0").stdout
 
 
 @any_fault
