@@ -1,6 +1,6 @@
 # The suite failed on a machine that had just booted
 
-**How it showed.** A commit passed twice on a machine that had been in use, and failed on a fresh one. That output was lost. On another fresh
+**How it showed.** A commit passed twice on a machine that had been in use, and then failed in CI. That output was lost, so this is only its likely cause. On a fresh
 machine, `test_on_a_stock_kernel_agents_have_only_cubic_and_tenants_keep_bbr` failed 33 times of 33: "cannot choose Cubic".
 
 **Cause.** Where BBR is the default, a process without capabilities may choose Cubic only once `packaging/allow-congestion-control` has run. A workload's
