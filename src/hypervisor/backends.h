@@ -14,6 +14,8 @@ inline constexpr const char* kSimulatedBackend = "simulated";
 inline constexpr const char* kQemuBackend = "qemu";
 // Flushing its disks may take QEMU a while, but an attempt should not wait for one that hangs.
 inline constexpr Duration kLongestSilenceOfQemu = 20s;
+// A vm.DeviceStatus.stop_us of at least this says only that no pause may begin now.
+inline constexpr Duration kUnknownTime = 24h;
 
 inline std::string backend_of(const v1::VmSpec& spec) {
   return spec.backend().empty() ? kSimulatedBackend : spec.backend();

@@ -8,16 +8,13 @@
 #include <thread>
 
 #include "base/scheduling.h"
+#include "hypervisor/backends.h"
 
 namespace baton::qemu {
 namespace {
 
 constexpr Duration kRestBetweenFlushes = 100ms;
-// A migration is refused for a lasting cost, so a busy moment of the storage's must not count as one.
-constexpr Duration kLastingSpan = 5s;
-constexpr size_t kLastingFlushes = 3;
-// Longer than any pause's budget.
-constexpr Duration kUnknownDelay = 24h;
+constexpr Duration kOverdueAfter = 500ms;
 
 Duration flush(const std::vector<ImageFile>& images) {
   Duration cost{};
@@ -34,23 +31,9 @@ Duration flush(const std::vector<ImageFile>& images) {
 
 }  // namespace
 
-void FlushTimes::on_ended(Time now, Duration cost) {
-  began_ = kNever;
-  recent_.push_back({now, cost});
-  while (are_enough_from(1)) recent_.pop_front();
-}
-
-bool FlushTimes::are_enough_from(size_t first) const {
-  return recent_.size() >= first + kLastingFlushes && recent_.back().ended - recent_[first].ended >= kLastingSpan;
-}
-
-Duration FlushTimes::lasting() const {
-  return are_enough_from(0) ? std::ranges::min(recent_, {}, &Flush::cost).cost : Duration{};
-}
-
-Duration FlushTimes::delay(Time now) const {
-  if (recent_.empty()) return began_ == kNever ? Duration{} : kUnknownDelay;
-  return std::max(recent_.back().cost, now - std::min(began_, now)) - lasting();
+Duration FlushTimes::expected(Time now) const {
+  const Duration so_far = now - std::min(began, now);
+  return !last || so_far > 2 * *last + kOverdueAfter ? hypervisor::kUnknownTime : std::max(*last, so_far);
 }
 
 struct FlushAhead::Shared {
@@ -60,17 +43,19 @@ struct FlushAhead::Shared {
 
 FlushAhead::FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images)
     : shared_(std::make_shared<Shared>()) {
-  if (std::ranges::none_of(*images, &ImageFile::is_written)) return;
-  shared_->times.on_begun(Time::clock::now());
+  if (std::ranges::none_of(*images, &ImageFile::is_written)) {
+    shared_->times.last = 0s;
+    return;
+  }
   std::thread([wanted = std::weak_ptr(shared_), images] {
     set_haste(Haste::kNone);
     for (; const std::shared_ptr<Shared> shared = wanted.lock(); std::this_thread::sleep_for(kRestBetweenFlushes)) {
       std::unique_lock lock(shared->mutex);
-      shared->times.on_begun(Time::clock::now());
+      shared->times.began = Time::clock::now();
       lock.unlock();
       const Duration cost = flush(*images);
       lock.lock();
-      shared->times.on_ended(Time::clock::now(), cost);
+      shared->times = {.last = cost};
     }
   }).detach();
 }

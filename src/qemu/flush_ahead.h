@@ -2,8 +2,8 @@
 // during an attempt, which leaves the pause little to write, and shows how long that will take.
 #pragma once
 
-#include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/units.h"
@@ -11,28 +11,13 @@
 
 namespace baton::qemu {
 
-class FlushTimes {
- public:
-  void on_begun(Time now) { began_ = now; }
-  // `cost` is what QEMU would have taken.
-  void on_ended(Time now, Duration cost);
+struct FlushTimes {
+  // What QEMU's flush would take now. It is hypervisor::kUnknownTime before the first, and while one is overdue.
+  Duration expected(Time now) const;
 
-  // What every flush has cost for some seconds; 0 until there have been that many.
-  Duration lasting() const;
-  // What one might cost beyond that just now.
-  Duration delay(Time now) const;
-
- private:
-  struct Flush {
-    Time ended;
-    Duration cost;
-  };
-
-  bool are_enough_from(size_t first) const;
-
-  std::deque<Flush> recent_;
-  // Of the one under way.
-  Time began_ = kNever;
+  // What the last would have taken QEMU, and when the one under way began.
+  std::optional<Duration> last;
+  Time began = kNever;
 };
 
 // The storage may hang, so a thread flushes, and is left behind once it is no longer wanted.

@@ -87,7 +87,6 @@ std::string Sender::remedy() const {
 }
 
 void Sender::start_streams() {
-  flush_ahead_.emplace(machine_.images().files());
   images_ = {};
   name_check_.emplace(machine_.images());
   stream_.emplace(shared_);
@@ -101,6 +100,7 @@ void Sender::start_streams() {
   dirty_ = DirtyEstimate(Bytes{machine_.spec().memory_bytes()} * 101 / 100 + 1_MiB);
   machine_.migrate("migrate", far_end);
   report();
+  flush_ahead_.emplace(machine_.images().files());
 }
 
 void Sender::close() {
@@ -269,11 +269,11 @@ vm::DeviceStatus& Sender::report() {
     status.set_dirty_bytes(std::max<uint64_t>(dirty_.at(Time::clock::now(), machine_.pass_began()).count(), 1));
     status.set_stop_copy_bytes(kMachineState.count());
     const v1::QemuSettings& settings = machine_.spec().qemu();
-    const FlushTimes flushes = flush_ahead_->times();
+    // The first status gives the least that any pause will take.
+    const Duration flush = flush_ahead_ ? flush_ahead_->times().expected(Time::clock::now()) : 0s;
     const bool emulated = std::string_view(machine_.accelerator()) == kEmulation;
-    status.set_stop_us(to_us(flushes.lasting() + time_to_load(settings, emulated)));
+    status.set_stop_us(to_us(flush + time_to_load(settings, emulated)));
     status.set_resume_us(to_us(time_to_start_queues(settings)));
-    status.set_delay_us(to_us(flushes.delay(Time::clock::now())));
   }
   return status;
 }

@@ -76,7 +76,6 @@ class Sender final : public handover::Sender {
   // Each attempt begins with one, and keeps what it found.
   std::optional<NameCheck> name_check_;
   NameCheck::Result images_;
-  // For as long as there is a stream.
   std::optional<FlushAhead> flush_ahead_;
   // From prepare_to_stop() until the pause is called off or undone.
   bool pausing_ = false;

@@ -1,36 +1,18 @@
-// A slow flush delays a pause at once, and counts against the migration only if it lasts.
+// What a source tells its agent of its disks.
 #include <gtest/gtest.h>
 
+#include "hypervisor/backends.h"
 #include "qemu/flush_ahead.h"
 
 namespace baton::qemu {
 namespace {
 
-TEST(FlushTimes, ACostIsADelayUntilItHasLastedAndOneQuickFlushEndsIt) {
-  FlushTimes times;
-  Time now{};
-  const auto flush = [&](Duration cost) {
-    times.on_begun(now);
-    times.on_ended(now += cost, cost);
-  };
-  EXPECT_EQ(times.delay(now), 0s);
-  flush(1s);
-  EXPECT_EQ(times.lasting(), 0s);
-  EXPECT_EQ(times.delay(now), 1s);
-  for (int more = 0; more < 5; ++more) flush(1s);
-  EXPECT_EQ(times.lasting(), 1s);
-  EXPECT_EQ(times.delay(now), 0s);
-  flush(1ms);
-  EXPECT_EQ(times.lasting(), 1ms);
-  times.on_begun(now);
-  EXPECT_GT(times.delay(now + 1min), 59s);
-  EXPECT_EQ(times.lasting(), 1ms);
-}
-
-TEST(FlushTimes, NoPauseFitsBeforeTheFirstFlushHasEnded) {
-  FlushTimes times;
-  times.on_begun(Time{});
-  EXPECT_GT(times.delay(Time{}), 1h);
+TEST(FlushTimes, AFlushIsExpectedToTakeAsLongAsTheLastUnlessItIsOverdue) {
+  EXPECT_EQ(FlushTimes{}.expected(Time{}), hypervisor::kUnknownTime);
+  const FlushTimes times{.last = 100ms, .began = Time{}};
+  EXPECT_EQ(times.expected(Time{10ms}), 100ms);
+  EXPECT_EQ(times.expected(Time{300ms}), 300ms);
+  EXPECT_EQ(times.expected(Time{1s}), hypervisor::kUnknownTime);
 }
 
 }  // namespace

@@ -79,7 +79,7 @@ void DeviceWatch::on_status(Time now, const vm::DeviceStatus& status) {
   device.initial = Bytes{status.initial_bytes()};
   device.dirty = Bytes{status.dirty_bytes()};
   device.stop_copy = Bytes{status.stop_copy_bytes()};
-  if (status.stop_us() != 0) on_times(device, status);
+  if (status.stop_us() != 0) on_times(now, device, status);
   if (device.declared && device.initial.none()) {
     device.declared = false;
     std::erase_if(device.loading, [&](const Batch& batch) { return batch.end > device.offset; });
@@ -88,12 +88,19 @@ void DeviceWatch::on_status(Time now, const vm::DeviceStatus& status) {
   }
 }
 
-void DeviceWatch::on_times(Device& device, const vm::DeviceStatus& status) {
-  device.stop_time = from_us(status.stop_us());
-  device.resume_time = std::max(device.resume_time, from_us(status.resume_us()));
+// A migration is refused for the time that stopping takes, so that rises only once every report has been higher for a
+// while. A busy moment of the storage's is a delay.
+void DeviceWatch::on_times(Time now, Device& device, const vm::DeviceStatus& status) {
+  constexpr Duration kLasting = 5s;
+  const Duration reported = from_us(status.stop_us());
+  if (!least_stop_ || reported < device.stop_time) device.stop_time = reported;
+  if (!least_stop_ || reported >= hypervisor::kUnknownTime) least_stop_ = {now, reported};
+  least_stop_->time = std::min(least_stop_->time, reported);
+  if (now - least_stop_->since >= kLasting) device.stop_time = std::exchange(*least_stop_, {now, reported}).time;
+  stop_delay_ = reported - device.stop_time;
   stop_time_ = std::ranges::max_element(devices_, {}, &Device::stop_time)->stop_time;
+  device.resume_time = std::max(device.resume_time, from_us(status.resume_us()));
   resume_time_ = std::max(resume_time_, device.resume_time);
-  stop_delay_ = from_us(status.delay_us());
 }
 
 bool DeviceWatch::on_loading(Time now, const peer::Loading& loading) {

@@ -101,7 +101,12 @@ class DeviceWatch {
   uint32_t regrowths() const { return regrowths_; }
 
  private:
-  void on_times(Device& device, const vm::DeviceStatus& status);
+  struct Least {
+    Time since;
+    Duration time;
+  };
+
+  void on_times(Time now, Device& device, const vm::DeviceStatus& status);
 
   template <typename Predicate>
   std::vector<uint32_t> those(Predicate predicate) const;
@@ -113,6 +118,7 @@ class DeviceWatch {
   Duration stop_time_;
   Duration resume_time_;
   Duration stop_delay_{};
+  std::optional<Least> least_stop_;
   Duration time_to_reach_{};
   uint32_t regrowths_ = 0;
 };
