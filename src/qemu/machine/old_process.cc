@@ -57,7 +57,7 @@ bool has_kept_its_name(fs::path path, const fs::path& images, int64_t since_ns) 
 // QEMU keeps a Linux kernel and its initrd whole, for the guest's next boot.
 bool has_in_memory(const fs::path& qemu, const fs::path& path, uint64_t guests_memory) {
   std::ifstream file(path);
-  const std::string wanted(std::istreambuf_iterator(file), {});
+  const std::string wanted{std::istreambuf_iterator(file), {}};
   const Descriptor memory{::open((qemu / "mem").c_str(), O_RDONLY | O_CLOEXEC)};
   std::ifstream mappings(qemu / "maps");
   for (std::string line, bytes; !wanted.empty() && std::getline(mappings, line);) {
