@@ -28,6 +28,13 @@ just after that. It then counts as the death of the guest's own host. Three thin
 
 `tests/spin/real_guest.pml` checks that the guest never runs on both sides, and that memory is lost in no other case.
 
+A later look for a fix found none. Take two runs in which the destination dies: just before the guest's first frame or write leaves it, and just after.
+The source, the storage and the store can hold the same in both, since a frame leaves no trace on them. Resuming is right in the first, and takes back what a
+client has seen in the second. Writing a second mark, or comparing the disks, only moves that moment. `GivenUpGuest.ResumesIfItsDestinationDied…` is expected to fail.
+
+Nor would it help to resume without a claim while the storage is away. QEMU has let go of the disks by then, and
+[must read them again](bugs/guest-runs-on-a-disk-that-failed-to-activate.md) before a guest with a qcow2 disk can run on either host.
+
 ## What it costs
 
 One idle emulated guest of 128 MiB, with a qcow2 disk and a NIC, moved 20 times in each run on a local cluster whose storage is ext4. The versions

@@ -1,4 +1,6 @@
 // What the shared storage says of a real guest: whether its destination ran it, and whether it was switched off.
+#include <gtest/gtest-spi.h>
+
 #include "tests/migration/script.h"
 
 namespace baton::migration {
@@ -172,6 +174,14 @@ TEST_F(GivenUpGuest, ResumesIfAnEarlierAgentTookThatClaim) {
 TEST_F(GivenUpGuest, IsDroppedIfItsDestinationTookThatClaim) {
   host.files()["vms/vm/1"] = destination(7);
   EXPECT_THAT(is_refused(), ElementsAre("kill"));
+}
+
+// Expected to fail: the storage holds the same as if the guest had run (journal/claiming-before-running.md).
+TEST_F(GivenUpGuest, ResumesIfItsDestinationDiedBetweenItsClaimAndItsRun) {
+  host.files()["vms/vm/1"] = kSource + destination(7, "claims_first: true");
+  host.files()["vms/vm/2"] = destination(7);
+  const Transcript transcript = is_refused();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(transcript, ElementsAre("vm reinstate")), "kill");
 }
 
 TEST_F(GivenUpGuest, ResumesIfItsDestinationTookThatClaimAndNeverRan) {

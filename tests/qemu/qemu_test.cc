@@ -7,6 +7,7 @@
 #include "hypervisor/available_memory.h"
 #include "hypervisor/ipc/channel.h"
 #include "hypervisor/ipc/run_folder.h"
+#include "qemu/machine/launch.h"
 #include "qemu/machine/monitor.h"
 #include "tests/hypervisor/contract/contract.h"
 #include "tests/qemu/qemu_host.h"
@@ -160,6 +161,19 @@ TEST_F(RealGuest, AShortageOfDescriptorsEndsOnlyTheAttempt) {
     ASSERT_EQ(::prlimit(process, RLIMIT_NOFILE, &before, nullptr), 0);
     ASSERT_TRUE(source.matches_reference(spec));
   }
+}
+
+TEST_F(RealGuest, QemuIsConfined) {
+  if (!qemu::can_confine_files()) GTEST_SKIP() << "this needs Landlock";
+  qemu::CommandLine command = qemu::bare_qemu(/*kvm=*/false);
+  command.add("-readconfig", world.folder / "images/guest");
+  qemu::Process process(command);
+  EXPECT_THAT(process.describe_exit(), HasSubstr("Permission denied"));
+}
+
+TEST_F(RealGuest, ManyVcpusCountInItsPause) {
+  spec.mutable_qemu()->set_vcpus(8);
+  EXPECT_GT(from_us(begin().status(0).stop_us()), 20ms);
 }
 
 TEST_F(RealGuest, ASpecCanNameOnlyAnImageOfTheHosts) {
