@@ -31,8 +31,9 @@ def test_a_vm_that_hangs_is_unknown_until_it_answers_or_is_restarted(cluster):
 def test_the_power_of_a_process_that_never_answers_a_new_agent_can_be_cut(cluster):
     guest = Guest(cluster, "db")
     [process] = cluster.vm_processes("host-0")
+    cluster.kill("host-0")
     os.kill(process, signal.SIGSTOP)
-    cluster.restart("host-0")
+    cluster.start("host-0")
     cluster.run("vm", "stop", "db", "--force", "--no-wait")
     cluster.await_state("vm", "db", "STOPPED")
     assert not guest.qemu_pids()

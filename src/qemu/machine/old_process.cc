@@ -91,7 +91,8 @@ std::string images_of_old_process(pid_t process) try {
   vm::QemuHandover handover;
   const std::vector<std::string> words = words_of(*qemu);
   // QEMU closes a kernel or an initrd once it has read it.
-  const auto has_loaded = [&](const fs::path& path) {
+  const auto has_loaded = [&](const fs::path& path, const vm::FileIdentity& file) {
+    if (file.inode() == 0 || file.born_ns() > to_ns(lock.st_mtim)) return false;
     return has_kept_its_name(path, images, to_ns(lock.st_mtim)) ||
            has_in_memory(*qemu, path, std::stoull(value_of(words, "-m")));
   };
@@ -105,7 +106,7 @@ std::string images_of_old_process(pid_t process) try {
         is_disk ? nlohmann::json::parse(value).at("file").at("filename").get<std::string>() : value;
     if (path.starts_with("/proc/")) return "";
     const vm::FileIdentity file = identity_at(path).value_or(vm::FileIdentity{});
-    const bool is_its = is_disk ? has_open(*qemu, file) : file.inode() != 0 && has_loaded(path);
+    const bool is_its = is_disk ? has_open(*qemu, file) : has_loaded(path, file);
     *handover.add_images() = is_its ? file : vm::FileIdentity{};
   }
   return handover.SerializeAsString();
