@@ -1,5 +1,5 @@
 // A child of the test stands in for a QEMU that its guest has taken over.
-#include "qemu/machine/confinement.h"
+#include "qemu/process/confinement.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -7,7 +7,7 @@
 #include "baton/v1/spec.pb.h"
 #include "hypervisor/ipc/vm_arguments.h"
 #include "qemu/machine/disks.h"
-#include "qemu/machine/launch.h"
+#include "qemu/process/launch.h"
 
 namespace baton::qemu {
 

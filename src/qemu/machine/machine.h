@@ -7,11 +7,11 @@
 #include "qemu/machine/console.h"
 #include "qemu/machine/disks.h"
 #include "qemu/machine/images.h"
-#include "qemu/machine/launch.h"
 #include "qemu/machine/monitor.h"
 #include "qemu/machine/run_history.h"
 #include "qemu/machine/throttle.h"
 #include "qemu/network/nic.h"
+#include "qemu/process/launch.h"
 
 namespace baton::qemu {
 

@@ -4,8 +4,8 @@
 #include <csignal>
 
 #include "hypervisor/ipc/poller.h"
-#include "qemu/machine/launch.h"
 #include "qemu/machine/monitor.h"
+#include "qemu/process/launch.h"
 #include "qemu/settings/settings.h"
 
 namespace baton::qemu {

@@ -1,5 +1,5 @@
 // The rules are made before the fork, and the child only adopts them.
-#include "qemu/machine/confinement.h"
+#include "qemu/process/confinement.h"
 
 #include <fcntl.h>
 #include <linux/audit.h>

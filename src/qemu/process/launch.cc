@@ -1,5 +1,5 @@
 // Forks QEMU, and keeps the end of what it says.
-#include "qemu/machine/launch.h"
+#include "qemu/process/launch.h"
 
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/descriptor.h"
-#include "qemu/machine/confinement.h"
+#include "qemu/process/confinement.h"
 
 namespace baton::qemu {
 
