@@ -91,6 +91,7 @@ std::vector<Item> gather(v1::Page& page, size_t limit, google::protobuf::Repeate
 
 Client::Client(const Access& access, Duration patience)
     : controllers_(access.controllers),
+      certs_(access.certs),
       credentials_(credentials_in(access.certs)),
       certificate_problem_(security::validity_problem(access.certs)),
       patience_(patience) {

@@ -31,6 +31,8 @@ class Client {
   // A call goes on trying the controllers in turn for as long as `patience`.
   Client(const Access& access, Duration patience);
 
+  Access access() const { return {controllers_, certs_}; }
+
   // The request may arrive more than once, so one that changes something needs an idempotency key.
   template <typename Request, typename Response>
   Response call(Method<Request, Response> method, const Request& request) {
@@ -94,6 +96,7 @@ class Client {
   void retry(const Attempt& attempt);
 
   std::vector<std::string> controllers_;
+  std::string certs_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   // Empty unless the certificate is not valid now, in which case no retry can help.
   std::string certificate_problem_;

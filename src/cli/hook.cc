@@ -34,7 +34,8 @@ int spawn_watchdog(const Hook::Job& job, const Descriptor& socket, pid_t& watchd
     if (!text.starts_with("BATON_HOST=") && !text.starts_with("BATON_ROLLOUT=")) environment.push_back(*variable);
   }
   environment.push_back(nullptr);
-  std::string words[] = {std::string(kWatchdogName), "sh", "-c", job.command, "sh", job.host};
+  std::vector<std::string> words{std::string(kWatchdogName), "sh", "-c", job.command, "sh", job.host};
+  words.insert(words.end(), job.end_of_work_words.begin(), job.end_of_work_words.end());
   std::vector<char*> arguments;
   for (std::string& word : words) arguments.push_back(word.data());
   arguments.push_back(nullptr);
@@ -61,7 +62,6 @@ int spawn_watchdog(const Hook::Job& job, const Descriptor& socket, pid_t& watchd
 Hook::Outcome outcome_of(const CommandEnd& end) {
   if (end.cause == CommandEnd::Cause::kTimeIsUp) return {.expired = true};
   if (end.cause == CommandEnd::Cause::kNeverRan) return {.failure = cannot_run(end.code).what()};
-  if (WIFSTOPPED(end.code)) return {.failure = "the command tried to use the terminal"};
   if (WIFSIGNALED(end.code)) return {.failure = fmt::format("the command was ended by signal {}", WTERMSIG(end.code))};
   if (WEXITSTATUS(end.code) == 0) return {};
   return {.failure = fmt::format("the command exited with status {}", WEXITSTATUS(end.code))};
@@ -69,12 +69,11 @@ Hook::Outcome outcome_of(const CommandEnd& end) {
 
 }  // namespace
 
-Hook::Hook(const Job& job, Time deadline) {
+Hook::Hook(const Job& job) {
   int ends[2];
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) throw cannot_run(errno);
   socket_ = Descriptor{ends[0]};
   const Descriptor theirs{ends[1]};
-  extend(deadline);
   if (const int error = spawn_watchdog(job, theirs, watchdog_); error != 0) throw cannot_run(error);
 }
 

@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/descriptor.h"
 #include "base/units.h"
@@ -19,6 +20,8 @@ class Hook {
     std::string command;
     std::string rollout;
     std::string host;
+    // If there are any, the watchdog calls say_that_work_has_ended() with them, whether or not the command ever ran.
+    std::vector<std::string> end_of_work_words;
   };
   struct Outcome {
     // It was killed because its time was up, which says nothing about the host.
@@ -29,8 +32,9 @@ class Hook {
 
   // Every process that the command starts is killed when it returns, at the deadline, or when this object or this
   // process ends in any way. Throws Error.
-  Hook(const Job& job, Time deadline);
+  explicit Hook(const Job& job);
 
+  // The command starts once it has its first deadline.
   void extend(Time deadline);
   // As if the deadline had come.
   void end();

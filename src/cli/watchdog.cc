@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "base/descriptor.h"
+#include "cli/end_of_work.h"
 
 namespace baton::cli {
 namespace {
@@ -79,9 +80,10 @@ bool take_deadline(const Descriptor& timer) {
   return left > 0s && ::timerfd_settime(timer.get(), 0, &after, nullptr) == 0;
 }
 
-// It leads a group, so that its `kill 0` reaches neither of its guards.
+// It leads a session, so that its `kill 0` reaches neither of its guards, and so that it has no terminal. Any process
+// that read one would be stopped, and nothing would ever continue it.
 [[noreturn]] void become_shell(char** arguments) {
-  ::setpgid(0, 0);
+  ::setsid();
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::close(kWatchdogSocket);
   sigset_t none;
@@ -98,10 +100,8 @@ CommandEnd await_shell(pid_t shell, const Descriptor& timer, const Descriptor& s
     signalfd_siginfo signal{};
     std::ignore = ::read(signals.get(), &signal, sizeof signal);
     int status = 0;
-    for (pid_t child = 0; (child = ::waitpid(-1, &status, WNOHANG | WUNTRACED)) > 0;) {
-      // Nothing would ever continue a command that was stopped for using the terminal.
-      const bool is_over = !WIFSTOPPED(status) || WSTOPSIG(status) == SIGTTIN || WSTOPSIG(status) == SIGTTOU;
-      if (child == shell && is_over) return {Cause::kExited, status};
+    for (pid_t child = 0; (child = ::waitpid(-1, &status, WNOHANG)) > 0;) {
+      if (child == shell) return {Cause::kExited, status};
     }
   }
   return {Cause::kTimeIsUp};
@@ -126,9 +126,29 @@ CommandEnd run_shell(char** arguments) {
   return end;
 }
 
+// Leaves only the shell's arguments.
+std::vector<std::string> take_end_of_work_words(char** arguments) {
+  std::vector<std::string> words;
+  for (size_t next = 0; arguments[next]; ++next) {
+    if (next >= kShellArguments) words.emplace_back(std::exchange(arguments[next], nullptr));
+  }
+  return words;
+}
+
+// In a process of its own, so that neither the worker nor a reader of its output waits for a controller.
+void tell_controllers(const std::vector<std::string>& words) {
+  if (words.empty() || ::fork() != 0) return;
+  ::close(kWatchdogSocket);
+  const Descriptor nowhere{::open("/dev/null", O_WRONLY | O_CLOEXEC)};
+  for (const int output : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(nowhere.get(), output);
+  say_that_work_has_ended(words);
+}
+
 }  // namespace
 
-int run_watchdog(char** shell_arguments) {
+int run_watchdog(char** arguments) {
+  const std::vector<std::string> words = take_end_of_work_words(arguments);
+  const pid_t backstop = ::getpid();
   ::prctl(PR_SET_NAME, kWatchdogName.data());
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   std::signal(SIGCHLD, SIG_DFL);
@@ -136,12 +156,14 @@ int run_watchdog(char** shell_arguments) {
   if (watchdog > 0) {
     ::waitpid(watchdog, nullptr, WUNTRACED);
     end_descendants();
+    tell_controllers(words);
     return 0;
   }
   ::setpgid(0, 0);
-  const CommandEnd end = watchdog < 0 ? CommandEnd{Cause::kNeverRan, errno} : run_shell(shell_arguments);
+  const CommandEnd end = watchdog < 0 ? CommandEnd{Cause::kNeverRan, errno} : run_shell(arguments);
   end_descendants();
   ::send(kWatchdogSocket, &end, sizeof end, MSG_NOSIGNAL);
+  if (::getppid() != backstop) tell_controllers(words);
   return 0;
 }
 

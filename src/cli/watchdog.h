@@ -3,7 +3,8 @@
 //   worker -- backstop -- watchdog -- /bin/sh -- ...
 //
 // Both are subreapers, so whatever the command starts stays below them, in any process group or session and however it
-// forks. Either ends all of that before it exits, and they go on if the worker is stopped or killed.
+// forks. Either ends all of that before it exits, and they go on if the worker is stopped or killed. A
+// process that they may not kill can outlast the lease, so the last of the two then has the controllers told.
 #pragma once
 
 #include <string_view>
@@ -12,8 +13,10 @@
 
 namespace baton::cli {
 
-// They are this same program, started under this name with the shell's arguments after it.
+// They are this same program, started under this name with the shell's arguments after it, and then any words for
+// say_that_work_has_ended().
 inline constexpr std::string_view kWatchdogName = "rollout-watchdog";
+inline constexpr size_t kShellArguments = 5;
 // A socket to the worker, on which each deadline comes as a Time. Once it has closed, both have exited.
 inline constexpr int kWatchdogSocket = 3;
 
@@ -25,6 +28,6 @@ struct CommandEnd {
   int code = 0;
 };
 
-int run_watchdog(char** shell_arguments);
+int run_watchdog(char** arguments);
 
 }  // namespace baton::cli

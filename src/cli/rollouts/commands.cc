@@ -1,4 +1,5 @@
-// baton rollout: start, list, show, hosts, pause, resume and cancel; and for workers, work, next, done and fail.
+// baton rollout: start, list, show, hosts, pause, resume and cancel; and for workers, work, next, done, fail and
+// release.
 #include "cli/commands/commands.h"
 
 #include <absl/strings/numbers.h>
@@ -145,6 +146,11 @@ void add_report(CLI::App& rollout, Context& context, const std::string& verb, co
   add_text(command, "HOST", request.mutable_host(), "The host")->required();
   add_text(command, "--lease", request.mutable_lease(), "From 'baton rollout next'; needed while a worker holds it")
       ->type_name("LEASE");
+  command
+      .add_flag_callback(
+          "--force", [&request] { request.set_force(true); },
+          "In place of a lease: you have made sure that its worker's commands have all ended")
+      ->excludes("--lease");
   if (state == v1::RolloutHost::FAILED) add_text(command, "--reason", request.mutable_reason(), "What went wrong");
 }
 
@@ -226,6 +232,8 @@ void add_rollout_commands(CLI::App& app, Context& context) {
   add_report(rollout, context, "done", "Report a host as maintained, which returns it to service",
              v1::RolloutHost::DONE);
   add_report(rollout, context, "fail", "Report a host as failed; it keeps its cordon", v1::RolloutHost::FAILED);
+  add_report(rollout, context, "release", "End a host's lease, so that another worker may take it",
+             v1::RolloutHost::READY);
 }
 
 }  // namespace baton::cli

@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "cli/end_of_work.h"
 #include "cli/hook.h"
 #include "cli/output/rollout_views.h"
 #include "cli/output/table.h"
@@ -23,6 +24,8 @@ constexpr Duration kLongestBackoff = 2s;
 // a new planner takes some seconds to take over.
 constexpr Duration kLongestStandstill = 15s;
 constexpr Duration kTimeToTryAHost = 10ms;
+// A host that is out and stuck may only be rebooting. So it gets one lease time on top of that, up to this.
+constexpr Duration kTimeForAStuckHost = 10min;
 
 std::string new_key() {
   std::random_device random;
@@ -45,11 +48,12 @@ class Worker {
         const bool may_take = jobs_.empty() || (jobs_.size() < flags_.parallel && Time::clock::now() >= take_at_);
         if (may_take && take()) continue;
         if (jobs_.empty() && has_nothing_to_wait_for()) return;
+        if (jobs_.empty()) say_what_is_stuck();
       } catch (const Error& error) {
         // To exit now would kill the commands that are in the middle of their maintenance.
         if (error.exit() != Exit::kUnreachable && jobs_.empty()) throw;
         take_at_ = try_again_after(error);
-        for (Job& job : jobs_) job.in_doubt |= error.exit() != Exit::kUnreachable;
+        for (Job& job : jobs_) job.must_renew |= error.exit() != Exit::kUnreachable;
       }
       std::this_thread::sleep_for(kLookEvery);
     }
@@ -63,8 +67,8 @@ class Worker {
     Time renewed_at;
     std::unique_ptr<Hook> hook;
     std::string report_key = new_key();
-    // Another call was refused, perhaps because the store has lost the lease too.
-    bool in_doubt = false;
+    // Its command has yet to start; or another call was refused, perhaps because the store has lost the lease too.
+    bool must_renew = false;
     // The lease is lost, and the command is being killed.
     bool given_up = false;
     Time call_at{};
@@ -91,14 +95,24 @@ class Worker {
     const Time sent = Time::clock::now();
     const v1::TakeRolloutHostResponse taken = client_.call(&Stub::TakeRolloutHost, request);
     rollout_ = taken.rollout();
-    const bool has_hosts_out = rollout_.counts().emptying() + rollout_.counts().ready() > 0;
+    const bool has_hosts_out = rollout_.counts().emptying() + rollout_.counts().ready() > rollout_.hosts_stuck();
     if (has_hosts_out || rollout_.awaits_tenants() || rollout_.state() != v1::Rollout::RUNNING)
       moving_at_ = Time::clock::now();
     if (taken.host().empty() || Time::clock::now() >= deadline_after(sent)) return false;
     context_.say(fmt::format("{} is safe to reboot; running the command.\n", taken.host()));
-    auto hook = std::make_unique<Hook>(Hook::Job{flags_.command, rollout_.name(), taken.host()}, deadline_after(sent));
-    jobs_.push_back({taken.host(), taken.lease(), sent, std::move(hook)});
+    start({taken.host(), taken.lease(), sent});
     return true;
+  }
+
+  // A command that may outlast its lease starts only once a renewal has stored that. Its watchdog runs before that
+  // renewal is sent, so there is always a process to take it back.
+  void start(Job job) {
+    Hook::Job command{flags_.command, rollout_.name(), job.host};
+    if (may_outlast_lease_) command.end_of_work_words = end_of_work_words(client_.access(), renewal_of(job));
+    job.hook = std::make_unique<Hook>(command);
+    job.must_renew = may_outlast_lease_;
+    if (!job.must_renew) job.hook->extend(deadline_after(job.renewed_at));
+    jobs_.push_back(std::move(job));
   }
 
   // Returns whether the job is over.
@@ -108,7 +122,7 @@ class Worker {
     if (job.given_up) return outcome.has_value();
     if (Time::clock::now() < job.call_at) return false;
     if (!outcome) {
-      if (job.in_doubt || Time::clock::now() - job.renewed_at > flags_.lease / 4) renew(job);
+      if (job.must_renew || Time::clock::now() - job.renewed_at > flags_.lease / 4) renew(job);
       return false;
     }
     if (outcome->expired) throw Error(Exit::kRefused, "its lease could not be renewed in time");
@@ -127,15 +141,20 @@ class Worker {
     return false;
   }
 
-  void renew(Job& job) {
+  v1::RenewRolloutLeaseRequest renewal_of(const Job& job) const {
     v1::RenewRolloutLeaseRequest request;
     request.set_rollout(rollout_.name());
     request.set_host(job.host);
     request.set_lease(job.lease);
+    if (may_outlast_lease_) request.set_work(v1::WORK_MAY_OUTLAST_LEASE);
+    return request;
+  }
+
+  void renew(Job& job) {
     const Time sent = Time::clock::now();
-    client_.call(&Stub::RenewRolloutLease, request);
+    client_.call(&Stub::RenewRolloutLease, renewal_of(job));
     job.renewed_at = sent;
-    job.in_doubt = false;
+    job.must_renew = false;
     job.hook->extend(deadline_after(sent));
   }
 
@@ -154,14 +173,22 @@ class Worker {
   bool has_nothing_to_wait_for() const {
     if (is_over(rollout_) || rollout_.state() == v1::Rollout::HALTED) return true;
     const uint32_t waiting = rollout_.counts().pending() + rollout_.counts().blocked();
-    return Time::clock::now() - moving_at_ > kLongestStandstill + kTimeToTryAHost * waiting;
+    const Duration for_stuck_hosts = rollout_.hosts_stuck() > 0 ? std::min(flags_.lease, kTimeForAStuckHost) : 0s;
+    return Time::clock::now() - moving_at_ > kLongestStandstill + kTimeToTryAHost * waiting + for_stuck_hosts;
+  }
+
+  void say_what_is_stuck() {
+    const std::string wait = rollout_.hosts_stuck() > 0 ? rollout_.waiting_for() : "";
+    if (std::exchange(said_wait_, wait) != wait && !wait.empty()) warn("waiting for " + wait);
   }
 
   Context& context_;
   Client& client_;
   const WorkerFlags& flags_;
   v1::Rollout rollout_;
+  const bool may_outlast_lease_ = commands_may_be_unkillable();
   std::list<Job> jobs_;
+  std::string said_wait_;
   Time moving_at_ = Time::clock::now();
   Time take_at_{};
 };

@@ -77,7 +77,7 @@ void lift_from(store::Transaction& transaction, const Cordon& cordon, const Name
 
   const Drain* stored = parts.context.fleet.drain(cordon.stored().drain());
   if (!stored || (is_over(stored->stored()) && cordon.joined.empty())) return;
-  Drain drain = with_joined_hosts(*stored, cordon);
+  Drain drain = with_joined_hosts(*stored, cordon, parts.context.clock.now_ms());
   if (!is_over(drain.stored()))
     drain.record = record.hosts().empty() ? parts.views.cancelled(drain) : parts.views.without_hosts(drain, hosts);
   swap_in(transaction, keys::kDrain + drain.name, drain.revision, drain.record);

@@ -33,7 +33,7 @@ absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& nam
   v1::Drain view = parts.views.of(*drain);
   const Fleet& fleet = parts.context.fleet;
   const Cordon* cordon = fleet.cordon(name);
-  if (cordon && !cordon->joined.empty()) view.set_hosts(with_joined_hosts(*drain, *cordon).hosts.size());
+  if (cordon && !cordon->joined.empty()) view.set_hosts(with_joined_hosts(*drain, *cordon, parts.context.clock.now_ms()).hosts.size());
   if (cordon && view.state() == v1::Drain::FINISHED) view.set_waiting_for(advice_on_latecomers(*cordon, fleet));
   if (cordon && fleet.removed_hosts() > 0) {
     for (const std::string& each : cordon->hosts) {

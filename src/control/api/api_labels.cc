@@ -106,7 +106,8 @@ absl::StatusOr<Calls::Write> plan_labels(const Context& context, const v1::SetHo
   Relabelled changed;
   for (const std::string& name : *hosts) {
     const Host& host = *context.fleet.host(name);
-    const cluster::HostRecord record = relabelled(host.record, request);
+    cluster::HostRecord record = relabelled(host.record, request);
+    date_changes(host.record, record, context.clock.now_ms());
     if (record.labels_set().size() > kMostChangesOfAHost) {
       return refused("operators may set {} labels of a host at most; remove some from {}", kMostChangesOfAHost, name);
     }

@@ -34,8 +34,12 @@ Calls::Subjects step_of(const Rollout& rollout, const std::string& host) {
   return {"rollout " + rollout.name + " on " + host};
 }
 
+uint32_t percent_for_restarts(const Parts& parts) {
+  return parts.power.table.policy().reserve_percent();
+}
+
 RolloutViews views_of(Parts& parts) {
-  return {parts.context, parts.reports, parts.spare_room};
+  return {parts.context, parts.reports, parts.spare_room, percent_for_restarts(parts)};
 }
 
 const Rollout* unfinished_rollout(const Fleet& fleet) {
@@ -70,21 +74,32 @@ absl::Status validate_start(const v1::StartRolloutRequest& request) {
   return checks.status();
 }
 
-v1::Rollout describe_rollout(const v1::StartRolloutRequest& request) {
-  v1::Rollout rollout;
+cluster::RolloutRecord describe_rollout(const v1::StartRolloutRequest& request, const Parts& parts) {
+  cluster::RolloutRecord record;
+  v1::Rollout& rollout = *record.mutable_rollout();
   rollout.set_name(request.name());
   *rollout.mutable_selector() = request.selector();
   *rollout.mutable_limits() = request.limits();
   rollout.mutable_limits()->set_max_failures(std::max(request.limits().max_failures(), 1u));
   *rollout.mutable_settings() = with_defaults(request.settings());
   if (request.has_overrides()) *rollout.mutable_overrides() = request.overrides();
-  return rollout;
+  record.set_asked_reserve_percent(request.limits().reserve_percent());
+  rollout.mutable_limits()->set_reserve_percent(reserve_of(record, percent_for_restarts(parts)));
+  return record;
 }
 
-bool ask_the_same(const v1::Rollout& left, const v1::Rollout& right) {
+bool ask_the_same(const cluster::RolloutRecord& earlier, const cluster::RolloutRecord& repeat) {
   using google::protobuf::util::MessageDifferencer;
-  return MessageDifferencer::Equals(left.selector(), right.selector()) &&
-         MessageDifferencer::Equals(left.limits(), right.limits()) &&
+  const v1::Rollout& left = earlier.rollout();
+  const v1::Rollout& right = repeat.rollout();
+  // An earlier version stored only the raised reserve, which any lower one may have led to.
+  const bool same_reserve = earlier.has_asked_reserve_percent()
+                                ? repeat.asked_reserve_percent() == earlier.asked_reserve_percent()
+                                : repeat.asked_reserve_percent() <= left.limits().reserve_percent();
+  v1::RolloutLimits other_limits = right.limits();
+  other_limits.set_reserve_percent(left.limits().reserve_percent());
+  return same_reserve && MessageDifferencer::Equals(left.selector(), right.selector()) &&
+         MessageDifferencer::Equals(left.limits(), other_limits) &&
          MessageDifferencer::Equals(left.settings(), right.settings()) &&
          MessageDifferencer::Equals(left.overrides(), right.overrides());
 }
@@ -100,23 +115,16 @@ absl::StatusOr<Names> hosts_to_maintain(Parts& parts, const v1::StartRolloutRequ
   }
   std::erase_if(*hosts, [&](const std::string& name) { return fleet.host(name)->record.removed(); });
   if (hosts->empty()) return absl::NotFoundError("there is no host to maintain; see `baton host list`");
-  if (absl::Status status = check_reserve(request.limits(), *hosts, parts.spare_room); !status.ok()) return status;
+  const v1::RolloutLimits limits = describe_rollout(request, parts).rollout().limits();
+  if (absl::Status status = check_reserve(limits, *hosts, parts.spare_room); !status.ok()) return status;
   return hosts;
-}
-
-// No rollout uses the room that is kept for restarts.
-v1::StartRolloutRequest with_reserve(v1::StartRolloutRequest request, const Parts& parts) {
-  const uint32_t for_restarts = parts.power.table.policy().reserve_percent();
-  request.mutable_limits()->set_reserve_percent(std::max(request.limits().reserve_percent(), for_restarts));
-  return request;
 }
 
 absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartRolloutRequest& request) {
   const Context& context = parts.context;
-  cluster::RolloutRecord record;
-  *record.mutable_rollout() = describe_rollout(request);
+  cluster::RolloutRecord record = describe_rollout(request, parts);
   if (const Rollout* earlier = context.fleet.rollout(request.name())) {
-    if (ask_the_same(earlier->stored(), record.rollout())) {
+    if (ask_the_same(earlier->record, record)) {
       return Calls::Write{
           .transaction = {.conditions = {unchanged(*earlier)}}, .names = {earlier->name}, .detail = "started before"};
     }
@@ -175,6 +183,10 @@ absl::Status clock_is_unset() {
   return ask_again("this controller has just started, and cannot time a lease yet; repeat the call");
 }
 
+std::string new_lease(Context& context) {
+  return fmt::format("{:016x}", context.new_id());
+}
+
 // The receipt's names are the host and the lease, or none if another worker was quicker.
 absl::StatusOr<Calls::Write> plan_take(Parts& parts, const Caller& caller, const v1::TakeRolloutHostRequest& request) {
   Context& context = parts.context;
@@ -186,14 +198,15 @@ absl::StatusOr<Calls::Write> plan_take(Parts& parts, const Caller& caller, const
   if (!host) return Calls::Write{.about = {rollout->name}, .detail = "no host was ready"};
 
   cluster::RolloutStepRecord step = rollout->step(host->name).record;
-  const uint64_t lease = context.new_id();
   step.set_worker(request.worker().empty() ? caller.value : request.worker());
-  step.set_lease(fmt::format("{:016x}", lease));
+  step.set_lease(new_lease(context));
+  step.clear_work();
   step.set_lease_ms(request.lease_ms() == 0 ? to_ms(kDefaultLease) : request.lease_ms());
   step.set_renewed_at(context.clock.now_ms());
   const store::Condition cordoned{.key = keys::kCordon + step.drain(),
                                   .revision = context.fleet.cordon(step.drain())->revision};
-  Calls::Write write{.transaction = {.conditions = {unchanged(*rollout), cordoned}},
+  const store::Condition selected{.key = keys::kHost + host->name, .revision = host->revision};
+  Calls::Write write{.transaction = {.conditions = {unchanged(*rollout), cordoned, selected}},
                      .names = {host->name + "/" + step.lease()},
                      .about = {rollout->name},
                      .detail = step.worker(),
@@ -246,7 +259,8 @@ absl::StatusOr<store::Transaction> plan_renewal(const Context& context, const v1
   RolloutStep step = (*rollout)->step(request.host());
   if (absl::Status status = check_lease(step, request.host(), request.lease()); !status.ok()) return status;
   if (!context.clock.is_set()) return clock_is_unset();
-  step.record.set_renewed_at(std::max(step.record.renewed_at(), context.clock.now_ms()));
+  step.record.set_work(std::max(step.record.work(), request.work()));
+  if (request.work() != v1::WORK_HAS_ENDED) step.record.set_renewed_at(std::max(step.record.renewed_at(), context.clock.now_ms()));
   store::Transaction transaction;
   put_step(transaction, **rollout, request.host(), step.record);
   return transaction;
@@ -255,10 +269,16 @@ absl::StatusOr<store::Transaction> plan_renewal(const Context& context, const v1
 absl::Status check_report(const RolloutStep& step, const v1::ReportRolloutHostRequest& request,
                           const ClusterClock& clock) {
   if (!request.lease().empty()) return check_lease(step, request.host(), request.lease());
-  if (const Duration left = lease_left(step, clock); left > 0s) {
-    return refused("{} holds host {}; give its lease, or wait for that to end in {}", step.record.worker(),
+  if (may_outlast_lease(step) && !request.force()) {
+    return refused("{} holds host {} until its command is known to have ended; wait, or make sure of that and add --force",
+                   step.record.worker(), request.host());
+  }
+  if (const Duration left = lease_left(step, clock); left > 0s && !request.force()) {
+    return refused("{} holds host {}; give its lease, or wait for that to end in {}. If the lease is lost and the work has ended, add --force", step.record.worker(),
                    request.host(), to_string(left));
   }
+  if (request.state() == RolloutHost::READY && step.record.lease().empty())
+    return refused("host {} has no lease to end", request.host());
   const RolloutHost::State state = step.record.state();
   if (state == RolloutHost::DONE) return refused("host {} is already done", request.host());
   if (request.state() == RolloutHost::DONE && state != RolloutHost::READY && state != RolloutHost::FAILED)
@@ -266,8 +286,19 @@ absl::Status check_report(const RolloutStep& step, const v1::ReportRolloutHostRe
   return absl::OkStatus();
 }
 
-absl::StatusOr<Calls::Write> plan_report(const Parts& parts, const v1::ReportRolloutHostRequest& request) {
-  const Context& context = parts.context;
+// It gets a lease that nobody has and that has ended, since the host may still be in any condition.
+Calls::Write plan_release(const Rollout& rollout, const std::string& host, Context& context) {
+  cluster::RolloutStepRecord next = rollout.step(host).record;
+  next.set_lease(new_lease(context));
+  next.clear_lease_ms();
+  next.clear_work();
+  Calls::Write write{.names = {host}, .about = {rollout.name}, .detail = "released", .decides = {step_of(rollout, host)}};
+  put_step(write.transaction, rollout, host, next);
+  return write;
+}
+
+absl::StatusOr<Calls::Write> plan_report(Parts& parts, const v1::ReportRolloutHostRequest& request) {
+  Context& context = parts.context;
   const absl::StatusOr<const Rollout*> named = rollout_with_host(request.rollout(), request.host(), context.fleet);
   if (!named.ok()) return named.status();
   const Rollout& rollout = **named;
@@ -276,6 +307,9 @@ absl::StatusOr<Calls::Write> plan_report(const Parts& parts, const v1::ReportRol
 
   const bool done = request.state() == RolloutHost::DONE;
   const Calls::Subjects subjects = step_of(rollout, request.host());
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
+  if (request.state() == RolloutHost::READY)
+    return unless_overtaken(plan_release(rollout, request.host(), context), subjects, seen, context.fleet);
   Calls::Write write{.transaction = {.conditions = {unchanged(rollout)}},
                      .names = {request.host()},
                      .about = {rollout.name},
@@ -289,6 +323,7 @@ absl::StatusOr<Calls::Write> plan_report(const Parts& parts, const v1::ReportRol
   if (done) {
     return_to_service(write.transaction, step, context.fleet, parts.views);
   } else {
+    cancel_drain_of(write.transaction, step, context.fleet, parts.views);
     next.set_reason(request.reason());
     next.set_drain(step.record.drain());
     next.set_round(rollout.record.round());
@@ -297,7 +332,7 @@ absl::StatusOr<Calls::Write> plan_report(const Parts& parts, const v1::ReportRol
   // It may halt the rollout. So no host is begun or taken by a controller that has not seen it.
   if (!done && !rollout.is_over())
     write.transaction.puts.push_back({keys::kRollout + rollout.name, rollout.record.SerializeAsString()});
-  return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
+  return unless_overtaken(std::move(write), subjects, seen, context.fleet);
 }
 
 }  // namespace
@@ -306,16 +341,16 @@ void Api::start_rollout(const Caller& caller, v1::StartRolloutRequest request, R
   if (absl::Status status = validate_start(request); !status.ok()) return reply(status);
   if (request.dry_run()) {
     return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Rollout> {
-      const absl::StatusOr<Names> hosts = hosts_to_maintain(parts_, with_reserve(request, parts_));
+      const absl::StatusOr<Names> hosts = hosts_to_maintain(parts_, request);
       if (!hosts.ok()) return hosts.status();
-      v1::Rollout rollout = describe_rollout(with_reserve(request, parts_));
+      v1::Rollout rollout = describe_rollout(request, parts_).rollout();
       rollout.set_spare_percent(parts_.spare_room.percent_without({}));
       return rehearse_rollout(std::move(rollout), *hosts, parts_.context.fleet, parts_.placement);
     });
   }
   parts_.calls.change(
       {caller, "StartRollout", request}, std::move(reply),
-      [this, request] { return plan_start(parts_, with_reserve(request, parts_)); },
+      [this, request] { return plan_start(parts_, request); },
       [this](const auto& names) { return rollout_of_receipt(parts_, names[0]); });
 }
 
@@ -405,6 +440,7 @@ void Api::take_rollout_host(const Caller& caller, v1::TakeRolloutHostRequest req
 // A renewal is harmless to repeat. It has no receipt, since those of a wide window would push the audit trail out.
 void Api::renew_rollout_lease(const Caller& /*caller*/, v1::RenewRolloutLeaseRequest request,
                               Reply<RolloutHost> reply) {
+  if (!v1::RolloutWork_IsValid(request.work())) return reply(absl::InvalidArgumentError("work has no such value"));
   parts_.calls.when_fresh([this, request, reply = std::move(reply)](const absl::Status& status) {
     if (!status.ok()) return reply(status);
     absl::StatusOr<store::Transaction> renewal = plan_renewal(parts_.context, request);
@@ -418,8 +454,9 @@ void Api::renew_rollout_lease(const Caller& /*caller*/, v1::RenewRolloutLeaseReq
 
 void Api::report_rollout_host(const Caller& caller, v1::ReportRolloutHostRequest request, Reply<RolloutHost> reply) {
   Checks checks;
-  checks.that(request.state() == RolloutHost::DONE || request.state() == RolloutHost::FAILED,
-              "the state must be DONE or FAILED");
+  checks.that(request.state() == RolloutHost::DONE || request.state() == RolloutHost::FAILED || request.state() == RolloutHost::READY,
+              "the state must be DONE, FAILED or READY");
+  checks.that(!request.force() || request.lease().empty(), "give a lease or force, not both");
   checks.also(validate_reason(request.reason()));
   if (!checks.status().ok()) return reply(checks.status());
   parts_.calls.change(

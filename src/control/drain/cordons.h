@@ -21,9 +21,9 @@ absl::Status add_cordon(store::Transaction& transaction, const v1::Cordon& cordo
                         const Names& hosts, const Fleet& fleet);
 
 // The drain, with the hosts that have joined its cordon.
-Drain with_joined_hosts(Drain drain, const Cordon& cordon);
+Drain with_joined_hosts(Drain drain, const Cordon& cordon, uint64_t now_ms);
 // Names those hosts in the cordon's record, and in its drain's. They then keep it whatever their labels become.
-store::Transaction record_joined_hosts(const Cordon& cordon, const Fleet& fleet);
+store::Transaction record_joined_hosts(const Cordon& cordon, const Fleet& fleet, uint64_t now_ms);
 
 // What lifting an owner's cordons from hosts decides, even where there were none.
 inline Calls::Subjects cordons_of(const std::string& owner, const Names& hosts) {

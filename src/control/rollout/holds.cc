@@ -60,6 +60,7 @@ std::optional<store::Transaction> plan_step(const Rollout& rollout, const Host& 
   step.set_worker(hold.worker());
   step.set_lease(hold.lease());
   step.set_lease_ms(hold.lease_ms());
+  if (!hold.lease().empty()) step.set_work(hold.work());
   if (!hold.lease().empty()) step.set_renewed_at(context.clock.now_ms());
   put_step(transaction, rollout, host.name, step);
   transaction.conditions.push_back(unchanged(rollout));
@@ -91,7 +92,8 @@ std::optional<store::Transaction> plan_hold(const std::string& name, const clust
     if (step.state() == RolloutHost::DONE || step.state() == RolloutHost::FAILED) return {};
     const bool is_cordoned = has_cordon(*host, step.drain());
     if (state_in(hold) == RolloutHost::EMPTYING && (is_cordoned || rollout->is_over())) return {};
-    if (state_in(hold) == RolloutHost::READY && is_cordoned && hold.lease() == step.lease()) return {};
+    const bool has_lease = hold.lease() == step.lease() && hold.work() <= step.work();
+    if (state_in(hold) == RolloutHost::READY && is_cordoned && has_lease) return {};
     if (auto transaction = plan_step(*rollout, *host, hold, context)) return transaction;
   }
   if (fleet.cordon(hold.cordon())) return {};
@@ -114,6 +116,7 @@ std::string rollout_hold_of(const Host& host, const Fleet& fleet) {
     hold.set_worker(step.state() == RolloutHost::FAILED && step.worker().empty() ? "operator" : step.worker());
     hold.set_lease(step.lease());
     hold.set_lease_ms(step.lease_ms());
+    hold.set_work(step.work());
     return hold.SerializeAsString();
   }
   // A bare cordon must outlast the next restore too.

@@ -1,6 +1,7 @@
 // Goes round the hosts that have no lease or one that has ended, and never visits those that workers hold.
 #include "control/rollout/ready_hosts.h"
 
+#include "control/rollout/steps.h"
 #include "control/status/reboot_safety.h"
 
 namespace baton::control {
@@ -27,8 +28,10 @@ const Host* ReadyHosts::choose(const Rollout& rollout, uint64_t draw) const {
       const Host& host = context_.fleet.hosts().at(ready->host);
       if (contested && offered_.contains(&host)) continue;
       if (some_are_taken && ready->lease_ends_at == 0 && has_too_many_out(rollout, host)) continue;
+      const RolloutStep& step = rollout.step(host.name);
+      if (may_outlast_lease(step)) continue;
       // READY is only what the planner last saw.
-      if (!has_cordon(host, rollout.step(host.name).record.drain())) continue;
+      if (!has_cordon(host, step.record.drain()) || (step.record.lease().empty() && !rollout.selects(host))) continue;
       if (reboot_hazard(host, context_, reports_) != RebootHazard::kNone) continue;
       if (!offered_.contains(&host)) return &host;
       contested = &host;

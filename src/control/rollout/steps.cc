@@ -27,6 +27,12 @@ absl::StatusOr<NewDrain> plan_drain_of(const Rollout& rollout, const std::string
   return plan_drain(request, Caller{kRolloutOwner + rollout.name}, context, rollout.record.started_at());
 }
 
+void cancel_drain_of(store::Transaction& transaction, const RolloutStep& step, const Fleet& fleet, const Views& views) {
+  const Drain* drain = fleet.drain(step.record.drain());
+  if (drain && !is_over(drain->stored()))
+    swap_in(transaction, keys::kDrain + drain->name, drain->revision, views.cancelled(*drain));
+}
+
 void return_to_service(store::Transaction& transaction, const RolloutStep& step, const Fleet& fleet,
                        const Views& views) {
   const auto erase = [&](const std::string& key, Revision revision) {
@@ -34,11 +40,9 @@ void return_to_service(store::Transaction& transaction, const RolloutStep& step,
     transaction.erases.push_back({key});
   };
   if (const Cordon* cordon = fleet.cordon(step.record.drain())) erase(keys::kCordon + cordon->name, cordon->revision);
+  cancel_drain_of(transaction, step, fleet, views);
   const Drain* drain = fleet.drain(step.record.drain());
-  if (!drain) return;
-  if (!is_over(drain->stored())) {
-    swap_in(transaction, keys::kDrain + drain->name, drain->revision, views.cancelled(*drain));
-  } else if (drain->stored().state() == v1::Drain::FINISHED) {
+  if (drain && drain->stored().state() == v1::Drain::FINISHED) {
     // Several passes visit every drain on record, so a rollout must not leave one behind for each host.
     erase(keys::kDrain + drain->name, drain->revision);
   }
@@ -50,13 +54,23 @@ cluster::RolloutRecord last_record(const Rollout& rollout, v1::Rollout::State st
   v1::Rollout& stored = *record.mutable_rollout();
   stored.set_state(state);
   stored.set_finished_at(std::max(context.wall_ms(), stored.created_at()));
-  stored.mutable_counts()->set_pending(rollout.members.size() - rollout.steps.size());
+  const auto has_no_step = [&](const std::string& host) { return !rollout.steps.contains(host); };
+  stored.mutable_counts()->set_pending(std::ranges::count_if(rollout.hosts_in[v1::RolloutHost::PENDING], has_no_step));
   return record;
 }
 
 Duration lease_left(const RolloutStep& step, const ClusterClock& clock) {
   if (step.record.state() != v1::RolloutHost::READY) return {};
   return std::max<Duration>(from_ms(step.record.lease_ms()) - clock.since(step.record.renewed_at()), 0s);
+}
+
+bool may_outlast_lease(const RolloutStep& step) {
+  return step.record.work() == v1::WORK_MAY_OUTLAST_LEASE;
+}
+
+uint32_t reserve_of(const cluster::RolloutRecord& rollout, uint32_t percent_for_restarts) {
+  const uint32_t stored = rollout.rollout().limits().reserve_percent();
+  return std::max(rollout.has_asked_reserve_percent() ? rollout.asked_reserve_percent() : stored, percent_for_restarts);
 }
 
 }  // namespace baton::control

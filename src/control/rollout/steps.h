@@ -18,14 +18,21 @@ void put_step(store::Transaction& transaction, const Rollout& rollout, const std
               const cluster::RolloutStepRecord& step);
 // The drain and the cordon of one step.
 absl::StatusOr<NewDrain> plan_drain_of(const Rollout& rollout, const std::string& host, const Context& context);
-// Lifts the cordon of the step's drain, and cancels that drain if it is not over.
+// Does nothing if the step's drain is over.
+void cancel_drain_of(store::Transaction& transaction, const RolloutStep& step, const Fleet& fleet, const Views& views);
+// The same, and it lifts that drain's cordon.
 void return_to_service(store::Transaction& transaction, const RolloutStep& step, const Fleet& fleet,
                        const Views& views);
 
 // The rollout's record once it has ended in that state.
 cluster::RolloutRecord last_record(const Rollout& rollout, v1::Rollout::State state, const Context& context);
 
-// Zero unless a worker holds the host.
+// Zero unless a worker's lease is running.
 Duration lease_left(const RolloutStep& step, const ClusterClock& clock);
+// Its worker holds the host whether or not the lease has ended.
+bool may_outlast_lease(const RolloutStep& step);
+
+// No rollout uses the room that is kept for restarts, which may change while it runs.
+uint32_t reserve_of(const cluster::RolloutRecord& rollout, uint32_t percent_for_restarts);
 
 }  // namespace baton::control

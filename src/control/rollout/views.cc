@@ -27,20 +27,40 @@ v1::Rollout::Counts counts_by(auto count) {
   return counts;
 }
 
-std::string wait_for_ready_hosts(const Rollout& rollout, const Context& context) {
-  Names away;
+// See v1::Rollout::hosts_stuck.
+Names stuck_hosts(const Rollout& rollout, const Context& context) {
+  Names stuck;
+  const auto add_if_stuck = [&](const std::string& host) {
+    if (!context.fleet.hosts().at(host).up() || may_outlast_lease(rollout.step(host))) stuck.insert(host);
+  };
+  std::ranges::for_each(rollout.hosts_in[RolloutHost::EMPTYING], add_if_stuck);
+  std::ranges::for_each(rollout.ready.begin(), rollout.first_held(context.clock.now_ms()), add_if_stuck,
+                        &Rollout::Ready::host);
+  return stuck;
+}
+
+std::string advice_on_outlasting_work(const Rollout& rollout, const std::string& host) {
+  return fmt::format("if you have made sure that it has ended, `baton rollout release {} {} --force`", rollout.name,
+                     host);
+}
+
+std::string wait_for_stuck_hosts(const Rollout& rollout, const Names& stuck) {
+  const std::string& host = *stuck.begin();
+  const RolloutStep& step = rollout.step(host);
+  if (may_outlast_lease(step)) {
+    return fmt::format("the command that {} started for {} to end; {}", step.record.worker(), host,
+                       advice_on_outlasting_work(rollout, host));
+  }
+  return fmt::format("{}{} to return or be reported failed: {}, but not up", host,
+                     stuck.size() > 1 ? fmt::format(" and {} more", stuck.size() - 1) : "",
+                     step.record.state() == RolloutHost::READY ? "ready" : "emptying");
+}
+
+std::string wait_for_workers(const Rollout& rollout, const Context& context) {
   const auto held = rollout.first_held(context.clock.now_ms());
-  for (auto ready = rollout.ready.begin(); ready != held; ++ready) {
-    if (context.fleet.hosts().at(ready->host).up()) return "workers to take the ready hosts";
-    away.insert(ready->host);
-  }
-  if (away.empty()) {
-    return fmt::format(
-        "workers to report their hosts, or for their leases to end; the first ends in {}, unless renewed",
-        to_string(lease_left(rollout.step(held->host), context.clock)));
-  }
-  return fmt::format("{}{} to return or be reported failed: ready, but not up", *away.begin(),
-                     away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "");
+  if (held != rollout.ready.begin()) return "workers to take the ready hosts";
+  return fmt::format("workers to report their hosts, or for their leases to end; the first ends in {}, unless renewed",
+                     to_string(lease_left(rollout.step(held->host), context.clock)));
 }
 
 bool is_slow_to_answer(const RolloutStep& step, const ClusterClock& clock) {
@@ -48,7 +68,7 @@ bool is_slow_to_answer(const RolloutStep& step, const ClusterClock& clock) {
 }
 
 // It also sets `awaits_tenants`.
-std::string wait_of(const Rollout& rollout, v1::Rollout& view, const Context& context, SpareRoom& spare_room) {
+std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& view, const Context& context, SpareRoom& spare_room) {
   if (rollout.is_over()) return "";
   if (rollout.record.generation() != context.store.position().generation())
     return "an operator to check which hosts are being maintained, and resume it: the store was restored";
@@ -68,9 +88,10 @@ std::string wait_of(const Rollout& rollout, v1::Rollout& view, const Context& co
                        away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "",
                        away.front()->up() ? "its agent has not answered since" : "unreachable");
   }
+  if (!stuck.empty()) return wait_for_stuck_hosts(rollout, stuck);
   const v1::Rollout::Counts& counts = view.counts();
   if (counts.emptying() > 0) return "";
-  if (counts.ready() > 0) return wait_for_ready_hosts(rollout, context);
+  if (counts.ready() > 0) return wait_for_workers(rollout, context);
   if (counts.pending() == 0) return counts.blocked() > 0 ? "its blocked hosts" : "";
   size_t tried = 0;
   const Vm* not_due = nullptr;
@@ -115,6 +136,7 @@ v1::Rollout RolloutViews::summary(const Rollout& rollout) const {
   view.set_name(rollout.name);
   view.set_state(rollout.state());
   *view.mutable_limits() = stored.limits();
+  if (!rollout.is_over()) view.mutable_limits()->set_reserve_percent(reserve_of(rollout.record, percent_for_restarts));
   *view.mutable_settings() = stored.settings();
   if (stored.has_overrides()) *view.mutable_overrides() = stored.overrides();
   view.set_hosts_not_back(rollout.not_back.size());
@@ -123,9 +145,10 @@ v1::Rollout RolloutViews::summary(const Rollout& rollout) const {
   view.set_created_at(stored.created_at());
   view.set_finished_at(stored.finished_at());
   *view.mutable_counts() = counts_by([&](RolloutHost::State state) { return rollout.hosts_in[state].size(); });
-  view.mutable_counts()->set_pending(view.counts().pending() + stored.counts().pending());
   view.set_spare_percent(spare_room.percent_without({}));
-  view.set_waiting_for(wait_of(rollout, view, context, spare_room));
+  const Names stuck = stuck_hosts(rollout, context);
+  view.set_hosts_stuck(stuck.size());
+  view.set_waiting_for(wait_of(rollout, stuck, view, context, spare_room));
   return view;
 }
 
@@ -160,6 +183,10 @@ RolloutHost RolloutViews::host(const Rollout& rollout, const std::string& name) 
   if (is_slow_to_answer(step, context.clock) && host.in_service()) view.set_reason("its agent has yet to answer");
   if (view.state() != RolloutHost::EMPTYING && view.state() != RolloutHost::READY) return view;
   const Duration left = lease_left(step, context.clock);
+  if (left == 0s && may_outlast_lease(step)) {
+    view.set_reason("its lease has ended, but its command may still run; " + advice_on_outlasting_work(rollout, name));
+    return view;
+  }
   if (left == 0s) view.clear_worker();
   view.set_reason(left > 0s ? "its worker's lease ends in " + to_string(left) + ", unless renewed"
                             : why_not_safe_to_reboot(host, context, reports));

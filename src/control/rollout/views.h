@@ -10,6 +10,7 @@ struct RolloutViews {
   const Context& context;
   const Reports& reports;
   SpareRoom& spare_room;
+  uint32_t percent_for_restarts;
 
   v1::Rollout summary(const Rollout& rollout) const;
   // With its selector, its racks, and the hosts that are out, failed or blocked.

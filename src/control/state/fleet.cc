@@ -530,7 +530,8 @@ void Fleet::set_cordon(Host& host, const Cordon& cordon, Revision revision) {
 void Fleet::apply_rollout(const std::string& name, const std::string* value, Revision revision) {
   if (!is_news(rollouts_, name, value, revision)) return;
   Rollout& rollout = rollouts_[name];
-  const bool was_unfinished = rollout.revision != 0 && !rollout.is_over();
+  const auto stage = [&rollout] { return std::pair{rollout.revision != 0, rollout.is_over()}; };
+  const auto stage_before = stage();
   rollout_records_ -= rollout.revision != 0;
   fill(rollouts_, name, value ? *value : "", value ? revision : 0);
   rollout_records_ += rollout.revision != 0;
@@ -539,10 +540,10 @@ void Fleet::apply_rollout(const std::string& name, const std::string* value, Rev
     rollout.record.mutable_rollout()->set_state(v1::Rollout::PAUSED);
   }
   rollout.on_record();
-  const bool is_unfinished = value && !rollout.is_over();
+  const bool is_at_same_stage = stage() == stage_before;
   if (!value && rollout.steps.empty()) rollouts_.erase(name);
   for (Listener* listener : listeners_) listener->on_rollout();
-  if (was_unfinished == is_unfinished) return;
+  if (is_at_same_stage) return;
   for (auto& [host_name, host] : hosts_) {
     if (match_rollouts(host)) unannounced_.push_back(&host);
   }

@@ -14,11 +14,11 @@ bool is_waiting(Rollout::HostState state) {
   return state == RolloutHost::PENDING || state == RolloutHost::BLOCKED;
 }
 
-bool selects(const Rollout& rollout, const Host& host) {
-  if (rollout.revision == 0 || rollout.is_over() || !host.registered() || host.record.removed()) return false;
-  const bool named = rollout.named_hosts.contains(host.name) || rollout.named_racks.contains(host.spec().rack());
-  const bool names_none = rollout.named_hosts.empty() && rollout.named_racks.empty();
-  return (named || names_none) && carries_labels(host, rollout.stored().selector());
+// A cancelled rollout still shows the hosts that it never got to.
+bool may_wait_in(const Rollout& rollout, const Host& host) {
+  if (rollout.is_over() && rollout.stored().state() != v1::Rollout::CANCELLED) return false;
+  const uint64_t ended_at = std::max(rollout.record.started_at(), rollout.record.finished().cluster_ms());
+  return rollout.selects(host) && (!rollout.is_over() || rollout.selected_at(host) <= ended_at);
 }
 
 void add_member(Rollout& rollout, const std::string& host, const Rollout::Member& member) {
@@ -88,6 +88,23 @@ size_t Rollout::places_taken(const std::string& rack) const {
   return counts ? (*counts)[RolloutHost::EMPTYING] + (*counts)[RolloutHost::READY] + (away ? *away : 0) : 0;
 }
 
+bool Rollout::selects(const Host& host) const {
+  if (revision == 0 || !host.registered() || host.record.removed()) return false;
+  const bool named = named_hosts.contains(host.name) || named_racks.contains(host.spec().rack());
+  const bool names_none = named_hosts.empty() && named_racks.empty();
+  return (named || names_none) && carries_labels(host, stored().selector());
+}
+
+uint64_t Rollout::selected_at(const Host& host) const {
+  uint64_t at = std::max(record.started_at(), host.record.joined_at());
+  if (!named_racks.empty() && !named_hosts.contains(host.name)) at = std::max(at, host.record.rack_since());
+  for (const auto& label : stored().selector().labels()) {
+    const auto since = host.record.labels_since().find(label.first);
+    if (since != host.record.labels_since().end()) at = std::max(at, since->second);
+  }
+  return at;
+}
+
 void Rollout::on_record() {
   const v1::HostSelector& selector = stored().selector();
   named_hosts = {selector.hosts().begin(), selector.hosts().end()};
@@ -109,8 +126,8 @@ void Rollout::set_step(const std::string& host, const std::string* value, Revisi
 
 void Rollout::index(const Host& host) {
   const RolloutStep& its = step(host.name);
-  if (its.revision == 0 && !selects(*this, host)) return remove_member(*this, host.name);
   const HostState state = its.record.state();
+  if (is_waiting(state) && !may_wait_in(*this, host)) return remove_member(*this, host.name);
   const bool is_silent = its.record.awaits_agent() || (state == RolloutHost::DONE && host.record.unreachable());
   const Member member{host.spec().rack(), state, is_silent && host.in_service()};
   if (const Member* before = find(members, host.name); before && *before == member) return;

@@ -1,5 +1,6 @@
 // The mirror's rollouts. Each host that a rollout has begun has a small record of its own, its step, so neither a write
 // nor an update of these indexes grows with the fleet. A host that matches the selector and has no step is pending.
+// One that is pending or blocked belongs to the rollout only while it matches.
 #pragma once
 
 #include <array>
@@ -82,6 +83,9 @@ struct Rollout {
   // In `ready`. Workers hold this one and all after it.
   auto first_held(uint64_t now_ms) const { return ready.lower_bound({.lease_ends_at = now_ms + 1}); }
   size_t reports_of_pace() const { return kWindowsOfPace * stored().limits().max_hosts(); }
+  bool selects(const Host& host) const;
+  // The cluster time from which it has done so.
+  uint64_t selected_at(const Host& host) const;
 
   void on_record();
   // A null `value` erases.
