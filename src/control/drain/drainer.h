@@ -59,6 +59,11 @@ class Drainer : public Fleet::Listener {
     // See host_order.h. Absent until it has been worked out.
     std::optional<Names> first;
     bool finishing = false;
+    // Its migrations from hosts that were undrained. They count toward its limits until they have ended.
+    Names dropped;
+    // The urgency of its next VM, and how many places under the fleet's limit it may want when it is next planned.
+    int32_t urgency = 0;
+    size_t places_wanted = 0;
   };
 
   void on_host(const Host& host) override { reconsider(host); }
@@ -66,9 +71,11 @@ class Drainer : public Fleet::Listener {
   void on_migration(const Migration& migration) override;
   void on_drain(const Drain& drain) override;
 
+  void note_if_dropped(const Migration& migration);
   void end_job(const std::string& name);
   void plan_soon();
   void plan_soon(const std::string& drain);
+  void make_due(const std::string& drain);
   std::vector<const Drain*> in_order(const Names& names);
   void plan();
   void tick();
@@ -82,9 +89,11 @@ class Drainer : public Fleet::Listener {
   void add_weights(const Drain& drain, double scale, Weights& weights) const;
   const Names& hosts_that_go_first(Job& job);
   void start_migrations(Job& job, const Drain& drain);
+  static void note_places_wanted(Job& job, const Drain& drain, size_t most);
   bool is_called_for(const Source& source, const Drain& drain, Bytes mean_left) const;
   bool start_next(Source& source, const Drain& drain);
   void end_if_out_of_time(Job& job, const Drain& drain);
+  bool has_nothing_to_wait_for(Job& job, const Drain& drain);
   void finish_if_done(Job& job, const Drain& drain);
 
   Context& context_;

@@ -6,6 +6,7 @@
 
 #include <bitset>
 
+#include "control/migrations/vm_policy.h"
 #include "migration/ownership/record.h"
 
 namespace baton::control {
@@ -16,24 +17,43 @@ constexpr uint64_t kWeekMs = kMinutesInAWeek * kMinuteMs;
 // 1970 began on a Thursday.
 constexpr uint64_t kMondayToEpochMs = 3 * kWeekMs / 7;
 
+uint64_t ms_since_opening(const v1::VmPolicy::Window& window, uint64_t wall_ms) {
+  return (wall_ms + kMondayToEpochMs + kWeekMs - window.start_minute() * kMinuteMs) % kWeekMs;
+}
+
 Duration until_open(const v1::VmPolicy& policy, uint64_t wall_ms) {
   if (!policy.has_window()) return {};
-  const uint64_t since_opening =
-      (wall_ms + kMondayToEpochMs + kWeekMs - policy.window().start_minute() * kMinuteMs) % kWeekMs;
+  const uint64_t since_opening = ms_since_opening(policy.window(), wall_ms);
   return since_opening < policy.window().minutes() * kMinuteMs ? Duration{} : from_ms(kWeekMs - since_opening);
 }
 
+// Negative until it has passed.
+Duration time_since_notice(const Vm& vm, uint64_t announced_at, const Context& context) {
+  return context.clock.since(std::max(announced_at, vm.record.notice_from())) - from_ms(vm.record.policy().notice_ms());
+}
+
 Duration notice_left(const Vm& vm, uint64_t announced_at, const Context& context) {
-  const Duration given = context.clock.since(std::max(announced_at, vm.record.notice_from()));
-  return std::max<Duration>(from_ms(vm.record.policy().notice_ms()) - given, 0s);
+  return std::max<Duration>(-time_since_notice(vm, announced_at, context), 0s);
+}
+
+uint64_t announced_on(const Host& host, const Drain& drain, const Context& context) {
+  // It has just come to match, and the planner has yet to record that.
+  if (!drain.hosts.contains(host.name)) return context.clock.now_ms();
+  const cluster::DrainRecord& record = drain.record;
+  if (record.joined_at().contains(host.name)) return record.joined_at().at(host.name);
+  return record.has_noticed_at() ? record.noticed_at() : record.created().cluster_ms();
 }
 
 bool has_guest_to_disturb(const Vm& vm) {
   return vm.record.start_failures().empty() && !migration::is_powered_off(vm.record);
 }
 
+bool keeps_to_schedule(const Vm& vm, const v1::Overrides& overrides) {
+  return vm.record.has_policy() && !overrides.emergency() && has_guest_to_disturb(vm);
+}
+
 Duration wait_since(const Vm& vm, uint64_t announced_at, const v1::Overrides& overrides, const Context& context) {
-  if (!vm.record.has_policy() || overrides.emergency() || !has_guest_to_disturb(vm)) return {};
+  if (!keeps_to_schedule(vm, overrides)) return {};
   const Duration notice = notice_left(vm, announced_at, context);
   return notice + until_open(vm.record.policy(), context.wall_ms() + to_ms(notice));
 }
@@ -45,6 +65,22 @@ std::vector<const Drain*> unfinished_drains_of(const Host& host, const Fleet& fl
     if (drain && !is_over(drain->stored())) drains.push_back(drain);
   }
   return drains;
+}
+
+Duration wait_under_running_drains(const Vm& vm, const Context& context) {
+  Duration wait = Duration::max();
+  for (const Drain* drain : unfinished_drains_of(*vm.owner, context.fleet)) {
+    if (drain->stored().state() == v1::Drain::RUNNING) wait = std::min(wait, wait_for_schedule(vm, *drain, context));
+  }
+  return wait;
+}
+
+int32_t urgency_under_drains(int32_t priority, const v1::Overrides& overrides, const Vm* vm, const Fleet& fleet) {
+  int32_t urgency = urgency_of(priority, overrides);
+  if (!vm) return urgency;
+  for (const Drain* drain : unfinished_drains_of(*vm->owner, fleet))
+    urgency = std::max(urgency, urgency_of(priority, drain->stored().overrides()));
+  return urgency;
 }
 
 bool have_a_minute_in_common(const std::vector<const Vm*>& vms) {
@@ -60,25 +96,20 @@ bool have_a_minute_in_common(const std::vector<const Vm*>& vms) {
 }  // namespace
 
 Duration wait_for_schedule(const Vm& vm, const Drain& drain, const Context& context) {
-  const cluster::DrainRecord& record = drain.record;
-  const uint64_t announced_at = record.has_noticed_at() ? record.noticed_at() : record.created().cluster_ms();
-  return wait_since(vm, announced_at, drain.stored().overrides(), context);
+  return wait_since(vm, announced_on(*vm.owner, drain, context), drain.stored().overrides(), context);
 }
 
 Duration wait_for_schedule(const Vm& vm, const Rollout& rollout, const Context& context) {
-  return wait_since(vm, rollout.record.started_at(), rollout.stored().overrides(), context);
+  return wait_since(vm, rollout.selected_at(*vm.owner), rollout.stored().overrides(), context);
 }
 
 Duration wait_for_schedule(const Vm& vm, const cluster::MigrationRecord& migration, const Context& context) {
   // A drain stores a migration only once it is due.
   if (!migration.migration().drain().empty()) return {};
-  Duration wait = wait_since(vm, migration.created().cluster_ms(), migration.migration().overrides(), context);
+  const Duration wait = wait_since(vm, migration.created().cluster_ms(), migration.migration().overrides(), context);
   if (wait == 0s) return wait;
   // No drain can start another migration of the VM, so this one moves it as soon as any of them would.
-  for (const Drain* drain : unfinished_drains_of(*vm.owner, context.fleet)) {
-    if (drain->stored().state() == v1::Drain::RUNNING) wait = std::min(wait, wait_for_schedule(vm, *drain, context));
-  }
-  return wait;
+  return std::min(wait, wait_under_running_drains(vm, context));
 }
 
 const Vm* vm_not_yet_due(const Host& host, const Rollout& rollout, const Context& context) {
@@ -88,11 +119,44 @@ const Vm* vm_not_yet_due(const Host& host, const Rollout& rollout, const Context
     if (vm->owner != &host || !has_guest_to_disturb(*vm)) continue;
     if (vm->record.policy().has_window()) with_windows.push_back(vm);
     if (wait_for_schedule(*vm, rollout, context) == 0s) continue;
-    if (notice_left(*vm, rollout.record.started_at(), context) > 0s) return vm;
+    if (notice_left(*vm, rollout.selected_at(host), context) > 0s) return vm;
     waiting.push_back(vm);
   }
   if (waiting.empty()) return nullptr;
   return waiting.size() == with_windows.size() || have_a_minute_in_common(with_windows) ? waiting.front() : nullptr;
+}
+
+Duration wait_under_new_drain(const Vm& vm, const v1::Overrides& overrides, const Context& context) {
+  Duration wait = wait_since(vm, context.clock.now_ms(), overrides, context);
+  if (const Migration* migration = context.fleet.migration(vm.record.migration())) {
+    if (migration->stored().state() == v1::Migration::RUNNING) return {};
+    if (migration->stored().state() == v1::Migration::QUEUED)
+      wait = std::min(wait, wait_for_schedule(vm, migration->record, context));
+  }
+  return std::min(wait, wait_under_running_drains(vm, context));
+}
+
+Duration time_due(const Vm& vm, const Drain& drain, const Context& context) {
+  if (wait_for_schedule(vm, drain, context) > 0s) return {};
+  const uint64_t announced_at = announced_on(*vm.owner, drain, context);
+  if (!keeps_to_schedule(vm, drain.stored().overrides())) return context.clock.since(announced_at);
+  const Duration since_notice = time_since_notice(vm, announced_at, context);
+  if (!vm.record.policy().has_window()) return since_notice;
+  return std::min(since_notice, from_ms(ms_since_opening(vm.record.policy().window(), context.wall_ms())));
+}
+
+bool can_leave_its_host(const Vm& vm) {
+  return vm.owner->up() || (migration::is_powered_off(vm.record) && !vm.owner->record.fenced());
+}
+
+int32_t urgency_of(const v1::Migration& migration, const Fleet& fleet) {
+  const int32_t own = urgency_under_drains(migration.priority(), migration.overrides(), fleet.vm(migration.vm()), fleet);
+  const Vm* waiting = fleet.vm(migration.makes_room_for());
+  if (!waiting) return own;
+  // A drain stores no migration of that one until there is room.
+  const Migration* its = fleet.migration(waiting->record.migration());
+  return std::max(own, its ? urgency_under_drains(its->stored().priority(), its->stored().overrides(), waiting, fleet)
+                           : urgency_under_drains(waiting->record.policy().priority(), {}, waiting, fleet));
 }
 
 std::optional<v1::PlannedMove> planned_move_of(const Vm& vm, const Context& context) {

@@ -1,6 +1,6 @@
-// When a planned move may begin: after the VM's notice, and within its weekly window.
+// When a planned move may begin: after the VM's notice, and within its weekly window. And which goes first.
 //
-// Nothing is stored to give notice. The API shows a planned move from the moment that its cause is stored, so the
+// The API shows a planned move from the moment that its cause is stored and covers the VM's host, so the
 // notice counts from then, in cluster time. A window goes by the controller's wall clock.
 #pragma once
 
@@ -21,6 +21,17 @@ Duration wait_for_schedule(const Vm& vm, const cluster::MigrationRecord& migrati
 // A VM for whose sake the rollout should not begin this host yet, or null. It waits until all the VMs may move, unless
 // their windows never coincide.
 const Vm* vm_not_yet_due(const Host& host, const Rollout& rollout, const Context& context);
+
+// For a dry run: the wait under a drain that began now.
+Duration wait_under_new_drain(const Vm& vm, const v1::Overrides& overrides, const Context& context);
+// For how long the VM's notice and window have allowed the drain to move it, without a break.
+Duration time_due(const Vm& vm, const Drain& drain, const Context& context);
+
+// A stopped guest has no state to send, so its host may be unreachable. The VMs of a fenced one are recovered instead.
+bool can_leave_its_host(const Vm& vm);
+
+// A migration is as urgent as whatever waits for it: a drain of its source, or the VM that it makes room for.
+int32_t urgency_of(const v1::Migration& migration, const Fleet& fleet);
 
 // The soonest, if there are several.
 std::optional<v1::PlannedMove> planned_move_of(const Vm& vm, const Context& context);

@@ -17,9 +17,6 @@ std::string advice_on_budget(const v1::Migration& migration, const v1::VmPolicy&
 
 // A priority that is above every other in an emergency.
 int32_t urgency_of(int32_t priority, const v1::Overrides& overrides);
-inline int32_t urgency_of(const v1::Migration& migration) {
-  return urgency_of(migration.priority(), migration.overrides());
-}
 
 // For the audit trail. Empty if nothing is overridden.
 std::string describe(const v1::Overrides& overrides);

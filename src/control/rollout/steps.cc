@@ -24,7 +24,7 @@ absl::StatusOr<NewDrain> plan_drain_of(const Rollout& rollout, const std::string
   *request.mutable_settings() = rollout.stored().settings();
   if (rollout.stored().has_overrides()) *request.mutable_overrides() = rollout.stored().overrides();
   request.set_reason("rollout " + rollout.name);
-  return plan_drain(request, Caller{kRolloutOwner + rollout.name}, context, rollout.record.started_at());
+  return plan_drain(request, Caller{kRolloutOwner + rollout.name}, context, rollout.selected_at(context.fleet.hosts().at(host)));
 }
 
 void cancel_drain_of(store::Transaction& transaction, const RolloutStep& step, const Fleet& fleet, const Views& views) {

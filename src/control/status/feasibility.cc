@@ -6,11 +6,13 @@
 #include "base/bit_rate.h"
 #include "control/bandwidth/allocator.h"
 #include "control/migrations/default_deadline.h"
+#include "control/migrations/schedule.h"
 #include "control/migrations/vm_policy.h"
 #include "hypervisor/shape.h"
 #include "migration/allowance.h"
 #include "migration/convergence/situation.h"
 #include "migration/ending.h"
+#include "migration/ownership/record.h"
 #include "migration/warnings.h"
 
 namespace baton::control {
@@ -33,12 +35,15 @@ std::optional<v1::Failure> why_stuck(const Vm& vm, const Reports& reports) {
 
 }  // namespace
 
-Feasibility::Feasibility(const v1::Drain& drain, const Names& hosts, const Fleet& fleet, const Reports& reports)
-    : fleet_(fleet),
+Feasibility::Feasibility(const v1::Drain& drain, const Names& hosts, const Context& context, const Reports& reports)
+    : context_(context),
+      fleet_(context.fleet),
       reports_(reports),
       settings_(drain.settings()),
       overrides_(drain.overrides()),
-      drain_cap_(Rate::of(Bytes{drain.limits().cap_bytes_per_s()}, 1s)) {
+      drain_cap_(Rate::of(Bytes{drain.limits().cap_bytes_per_s()}, 1s)),
+      time_limit_(from_ms(drain.limits().time_limit_ms())) {
+  const Fleet& fleet = context.fleet;
   bool all_declared = true;
   for (const auto& [name, host] : fleet.hosts()) {
     if (!host.up() || host.cordoned() || hosts.contains(name)) continue;
@@ -72,8 +77,27 @@ Feasibility::Limit Feasibility::slowest_limit(const Host& source) const {
   return slowest;
 }
 
+std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& source) {
+  if (migration::is_powered_off(vm.record)) return std::nullopt;
+  if (auto obstacle = obstacle_to_one_migration(vm, source); obstacle || time_limit_ == 0s) return obstacle;
+  const auto too_late = [&](const std::string& why, const std::string& advice) {
+    const std::string detail = fmt::format("{}, and the time limit is {}", why, to_string(time_limit_));
+    return migration::failed_ending(v1::REASON_DEADLINE, migration::Retry::kUseless, detail, advice).failure();
+  };
+  const Limit limit = slowest_limit(source);
+  const Duration copying = limit.rate.known() ? limit.rate.time_for(vm.size) : 0s;
+  Duration& used = time_used_[&source];
+  if (used + copying >= time_limit_) {
+    return too_late(fmt::format("its host would have sent it after {}, at the {} that {} allows", to_string(used + copying), format_bit_rate(limit.rate), limit.what), "allow a longer limit");
+  }
+  if (const Duration wait = wait_under_new_drain(vm, overrides_, context_); wait + copying >= time_limit_)
+    return too_late(describe_wait(vm, wait, context_), "allow a longer limit, or add --emergency");
+  used += copying;
+  return std::nullopt;
+}
+
 // Pages of zeros are not sent, but only the source knows how many there are. So the whole VM counts.
-std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& source) const {
+std::optional<v1::Failure> Feasibility::obstacle_to_one_migration(const Vm& vm, const Host& source) const {
   using migration::failed_ending;
   if (auto stuck = why_stuck(vm, reports_)) return stuck;
   const v1::Settings strict = within_budget(settings_, vm.record.policy(), overrides_);
