@@ -35,10 +35,10 @@ def work(cluster, tmp_path):
     """Starts a worker for host-0. Returns it, with the ids of the command's shell and of its $CHILD."""
     workers = []
 
-    def start(command, lease="10m"):
+    def start(command, lease="10m", wrapper=()):
         child = f'trap "" HUP INT TERM; echo $SHELL_ID $$ > {tmp_path}/ids; exec sleep 600'
         flags = ("--lease-time", lease, "--exec", f"export SHELL_ID=$$; {command}")
-        words = [PROGRAMS / "baton", "--dir", cluster.dir, "rollout", "start", "kernel", "host-0", *flags]
+        words = [*wrapper, PROGRAMS / "baton", "--dir", cluster.dir, "rollout", "start", "kernel", "host-0", *flags]
         (tmp_path / "ids").touch()
         workers.append(subprocess.Popen(words, env=environment(CHILD=child), start_new_session=True))
         return workers[-1], *map(int, eventually(lambda: (tmp_path / "ids").read_text().split(), "the command to run"))
@@ -84,6 +84,46 @@ def test_either_watchdog_may_be_killed_with_the_worker(work, levels_up):
     os.kill(victim, signal.SIGKILL)
     worker.kill()
     eventually(lambda: not exists(child), "the command's child to end")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process as another user")
+def test_a_dead_workers_host_is_held_until_its_command_of_another_user_has_ended(cluster, work, tmp_path):
+    as_another = "setpriv --reuid 65533 sh -c 'echo $SHELL_ID $$; exec sleep 600'"
+    worker, _, child = work(f"{as_another} > {tmp_path}/ids; true", "8s", ("setpriv", "--bounding-set=-kill"))
+    try:
+        worker.kill()
+        shown = ("rollout", "show", "kernel")
+        eventually(lambda: "lease ends in" not in cluster.run(*shown).stdout, "the lease to end")
+        cluster.run("rollout", "next", "kernel", status=1)
+        cluster.run("rollout", "done", "kernel", "host-0", status=4)
+    finally:
+        os.kill(child, signal.SIGKILL)
+    eventually(lambda: cluster.run("rollout", "next", "kernel", status=None).stdout, "the host to be given out again")
+
+
+def test_a_command_that_reads_the_terminal_fails_even_under_timeout(cluster):
+    command = "timeout 10m sh -c 'read password < /dev/tty'; exit $?"
+    words = [PROGRAMS / "baton", "--dir", cluster.dir, "rollout", "start", "kernel", "host-0", "--exec", command]
+    ours, theirs = os.openpty()
+    worker = subprocess.Popen(["setsid", "--ctty", *words], stdin=theirs, env=environment())
+    try:
+        eventually(lambda: worker.poll() is not None, "the worker to end")
+    finally:
+        worker.kill()
+        os.close(ours)
+        os.close(theirs)
+    assert [host["state"] for host in cluster.json("rollout", "hosts", "kernel")] == ["FAILED"]
+
+
+def test_a_worker_says_that_a_host_is_away_and_gives_up(cluster):
+    cluster.run("rollout", "start", "kernel", "host-0")
+    take_host(cluster)
+    cluster.crash("host-0")
+    cluster.await_state("host", "host-0", "UNREACHABLE")
+    cluster.run("rollout", "release", "kernel", "host-0", status=4)
+    cluster.run("rollout", "release", "kernel", "host-0", "--force")
+    worker = cluster.run("rollout", "work", "kernel", "--lease-time", "1s", "--exec", "true", status=1)
+    assert "waiting for host-0 to return" in worker.stderr
 
 
 class RefusingController(grpc.GenericRpcHandler):

@@ -267,6 +267,81 @@ TEST_F(PolicyTest, APlannedMoveIsShownAndWaitsForItsNotice) {
   EXPECT_THAT(open_attempts(), SizeIs(2));
 }
 
+TEST_F(PolicyTest, NoticeCountsFromWhenAHostJoinsADrainOrARollout) {
+  add_hosts(5);
+  const auto label = [&](const std::string& host, const std::string& key) {
+    call(&Api::set_host_labels, fmt::format("selector {{ hosts: '{}' }} set {{ key: '{}' }}", host, key)).value();
+  };
+  label("h0", "drain");
+  label("h1", "patch");
+  ASSERT_TRUE(create("drained", "notice_ms: 20000", "h2").ok());
+  ASSERT_TRUE(create("patched", "notice_ms: 20000", "h3").ok());
+  ASSERT_TRUE(create("keeps-it-open", "notice_ms: 3600000", "h0").ok());
+  start_drain("selector { labels { key: 'drain' } }");
+  call(&Api::start_rollout, "name: 'r' selector { labels { key: 'patch' } } limits { max_hosts: 2 }").value();
+  wait(30s);
+  label("h2", "drain");
+  label("h3", "patch");
+  for (const char* vm : {"drained", "patched"}) EXPECT_NE(shown(vm).planned_move().not_before(), 0) << vm;
+  wait(19s);
+  EXPECT_THAT(open_attempts(), IsEmpty());
+  for (const char* host : {"h2", "h3"}) label(host, "unrelated");
+  wait(5s);
+  EXPECT_THAT(open_attempts(), SizeIs(2));
+}
+
+TEST_F(PolicyTest, NoticeCountsFromWhenAHostComesIntoARolloutsRack) {
+  add_hosts(4, 2);
+  ASSERT_TRUE(create("vm", "notice_ms: 20000", "h1").ok());
+  call(&Api::start_rollout, "name: 'r' selector { racks: 'r0' } limits { max_hosts: 3 }").value();
+  wait(30s);
+  host("h1").spec.set_rack("r0");
+  host("h1").restart();
+  wait(19s);
+  EXPECT_FALSE(is_moving("vm"));
+  wait(5s);
+  EXPECT_TRUE(is_moving("vm"));
+}
+
+TEST_F(PolicyTest, ADryRunSeesWhatWouldNotLeaveWithinTheTimeLimit) {
+  add_hosts(3);
+  ASSERT_TRUE(create("noticed", "notice_ms: 60000", "h0").ok());
+  ASSERT_TRUE(create("windowed", window(60, 30), "h0").ok());
+  add_vms(3, "h1", vm_spec(10_MiB));
+  const auto blocked = [&](const std::string& host, const std::string& more) {
+    return call(&Api::start_drain, "dry_run: true selector { hosts: '" + host + "' } " + more)->vms_blocked();
+  };
+  EXPECT_EQ(blocked("h0", ""), 0);
+  EXPECT_EQ(blocked("h0", "limits { time_limit_ms: 30000 }"), 2);
+  EXPECT_EQ(blocked("h0", "limits { time_limit_ms: 90000 }"), 1);
+  EXPECT_EQ(blocked("h0", "limits { time_limit_ms: 30000 } overrides { emergency: true }"), 0);
+  EXPECT_EQ(blocked("h1", "limits { time_limit_ms: 27000 cap_bytes_per_s: 1048576 }"), 1);
+}
+
+TEST_F(PolicyTest, AWaitForNoticeIsNoStandstill) {
+  add_hosts(2);
+  ASSERT_TRUE(create("vm", "notice_ms: 60000", "h0").ok());
+  start_drain("selector { hosts: 'h0' }");
+  wait(50s);
+  EXPECT_EQ(planner().controller.stats().longest_drain_standstill, 0s);
+  wait(20s);
+  EXPECT_NEAR(to_seconds(planner().controller.stats().longest_drain_standstill), 10, 2);
+}
+
+TEST_F(PolicyTest, ANewPriorityOrAnEmergencyDrainReachesAnOpenAttempt) {
+  add_hosts(2);
+  add_vms(2, "h0");
+  migrate("h0-vm0");
+  set("h0-vm0", "'priority'", "priority: 7").value();
+  EXPECT_EQ(record("h0-vm0").attempt().priority(), 7);
+  const std::string name = start_drain("selector { hosts: 'h0' } overrides { emergency: true }");
+  ASSERT_TRUE(is_moving("h0-vm1"));
+  EXPECT_EQ(record("h0-vm0").attempt().priority(), record("h0-vm1").attempt().priority() + 7);
+  call(&Api::cancel_drain, named(name)).value();
+  wait(1s);
+  EXPECT_EQ(record("h0-vm0").attempt().priority(), 7);
+}
+
 TEST_F(PolicyTest, AMoveBeginsOnlyWithinItsWindow) {
   add_hosts(2);
   ASSERT_TRUE(create("soon", window(60, 30), "h0").ok());

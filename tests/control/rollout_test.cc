@@ -372,6 +372,116 @@ TEST_F(RolloutTest, ADeadWorkersHostGoesToAnotherOnceItsLeaseEndsAndItIsSafe) {
   EXPECT_TRUE(report(second).ok());
 }
 
+TEST_F(RolloutTest, WorkThatMayOutlastItsLeaseHoldsItsHostUntilItHasEnded) {
+  add_fleet(2, 1, 0);
+  start("max_hosts: 1");
+  const Taken first = take("lease_ms: 5000");
+  call(&Api::renew_rollout_lease, lease_of(first) + "work: WORK_MAY_OUTLAST_LEASE").value();
+  wait(10s);
+  EXPECT_EQ(take().host(), "");
+  for (const std::string state : {"DONE", "FAILED", "READY"}) {
+    EXPECT_THAT(call(&Api::report_rollout_host, "rollout: 'r' host: 'h0' state: " + state), Fails(StatusCode::kFailedPrecondition));
+  }
+  EXPECT_EQ(shown().hosts_stuck(), 1);
+  EXPECT_THAT(shown().waiting_for(), HasSubstr("baton rollout release r h0 --force"));
+
+  // The second is a renewal that was held up on its way.
+  for (const char* work : {"work: WORK_HAS_ENDED", "work: WORK_MAY_OUTLAST_LEASE"})
+    call(&Api::renew_rollout_lease, lease_of(first) + work).value();
+  const Taken second = take("lease_ms: 5000");
+  ASSERT_EQ(second.host(), "h0");
+  call(&Api::renew_rollout_lease, lease_of(second) + "work: WORK_MAY_OUTLAST_LEASE").value();
+  wait(10s);
+  EXPECT_EQ(take().host(), "");
+}
+
+TEST_F(RolloutTest, AnOperatorEndsALostLeaseAndItsHostStaysOutOfService) {
+  add_fleet(2, 1, 0);
+  start("max_hosts: 1");
+  const Taken lost = take();
+  const std::string release = "rollout: 'r' host: 'h0' state: READY force: true";
+  const std::string late = release + etag_of_cluster();
+  call(&Api::report_rollout_host, release).value();
+  EXPECT_THAT(report(lost), Fails(StatusCode::kFailedPrecondition));
+  EXPECT_EQ(take().host(), "h0");
+  EXPECT_THAT(call(&Api::report_rollout_host, late), Fails(StatusCode::kFailedPrecondition));
+
+  call(&Api::report_rollout_host, release).value();
+  call(&Api::cancel_rollout, named("r")).value();
+  wait(2s);
+  EXPECT_TRUE(call(&Api::get_host, named("h0"))->cordoned());
+}
+
+TEST_F(RolloutTest, ItSaysThatAHostWhichWentAwayWhileEmptyingIsStuck) {
+  add_fleet(3, 1, 1);
+  start("max_hosts: 1");
+  EXPECT_EQ(shown().hosts_stuck(), 0);
+  host("h0").go_silent();
+  wait(15s);
+  EXPECT_EQ(shown().hosts_stuck(), 1);
+  EXPECT_THAT(shown().waiting_for(), HasSubstr("h0 to return"));
+}
+
+TEST_F(RolloutTest, AHostThatFailsWhileEmptyingEndsItsDrainAndKeepsItsCordon) {
+  add_fleet(3, 1, 1);
+  start("max_hosts: 1");
+  const std::string its_drain = call(&Api::report_rollout_host, "rollout: 'r' host: 'h0' state: FAILED")->drain();
+  EXPECT_EQ(drain(its_drain).state(), v1::Drain::CANCELLED);
+  wait(1s);
+  EXPECT_TRUE(record("h0-vm0").attempt().cancel());
+  EXPECT_TRUE(call(&Api::get_host, named("h0"))->cordoned());
+}
+
+TEST_F(RolloutTest, AHostThatStopsMatchingLeavesUnlessAWorkerHasHadIt) {
+  add_fleet(6, 1, 0);
+  const std::string five = "selector { hosts: ['h0', 'h1', 'h2', 'h3', 'h4'] } ";
+  call(&Api::set_host_labels, five + "set { key: 'wave' value: '1' }").value();
+  for (const char* name : {"h3", "h4"}) add_vms(1, name);
+  host("h0").go_silent();
+  wait(15s);
+  call(&Api::start_rollout, "name: 'r' selector { labels { key: 'wave' value: '1' } } limits { max_hosts: 3 }").value();
+  wait(3s);
+  const Taken taken = take();
+  ASSERT_EQ(shown().counts().ShortDebugString(), "pending: 1 emptying: 1 ready: 2 blocked: 1");
+
+  call(&Api::set_host_labels, five + "remove: 'wave'").value();
+  EXPECT_EQ(take().host(), "");
+  host("h0").restart();
+  wait(3s);
+  EXPECT_EQ(shown().counts().ShortDebugString(), "ready: 1");
+  EXPECT_EQ(stored_under(keys::kCordon), 1);
+  report(taken).value();
+  wait(2s);
+  EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
+}
+
+TEST_F(RolloutTest, ACancelledOneListsTheHostsThatItNeverGotTo) {
+  add_fleet(3, 1, 0);
+  start("max_hosts: 1");
+  call(&Api::cancel_rollout, named("r")).value();
+  wait(2s);
+  add_host("later");
+  EXPECT_THAT(hosts_in("PENDING"), SizeIs(3));
+  EXPECT_EQ(shown().counts().pending(), 3);
+  asked = &start_controller();
+  wait(3s);
+  EXPECT_THAT(hosts_in("PENDING"), SizeIs(3));
+}
+
+TEST_F(RolloutTest, ItFollowsTheReserveForRestartsAndItsCommandStillCarriesOn) {
+  add_fleet(4, 1, 0);
+  start("max_hosts: 1");
+  call(&Api::set_fencing, "policy { reserve_percent: 80 }").value();
+  start("max_hosts: 1");
+  EXPECT_THAT(call(&Api::start_rollout, kAll + "limits { max_hosts: 1 reserve_percent: 5 }"), Fails(StatusCode::kAlreadyExists));
+  work(20);
+  EXPECT_THAT(maintained, SizeIs(1));
+  EXPECT_THAT(shown().waiting_for(), HasSubstr("80% must stay free"));
+  call(&Api::set_fencing, "policy { reserve_percent: 0 }").value();
+  work();
+  EXPECT_THAT(maintained, SizeIs(4));
+}
+
 TEST_F(RolloutTest, APauseHoldsAndALateResumeDoesNotUndoIt) {
   add_fleet(4, 1, 0);
   start("max_hosts: 2");

@@ -70,6 +70,42 @@ TEST_F(ShortRoomTest, AtItsTimeLimitItCancelsItsMigrationsAndListsWhatIsLeft) {
   EXPECT_THAT(over.blockers(0).failure().detail(), HasSubstr("time limit"));
 }
 
+TEST_F(ShortRoomTest, ItsTimeLimitHoldsBesideAnothersMigrationWhichItCountsIfThatCompletes) {
+  add_destinations(1, 1);
+  add_vm("vm", "a");
+  migrate("vm");
+  const std::string name = start_drain(kOld + "limits { time_limit_ms: 2000 }");
+  wait(3s);
+  ASSERT_EQ(drain(name).state(), v1::Drain::INCOMPLETE);
+  ASSERT_EQ(drain(name).blockers_size(), 1);
+  EXPECT_FALSE(record("vm").attempt().cancel());
+  complete("vm");
+  wait(2s);
+  EXPECT_EQ(drain(name).vms_moved(), 1);
+  EXPECT_EQ(drain(name).vms_blocked() + drain(name).blockers_size(), 0);
+}
+
+TEST_F(ShortRoomTest, ItsTimeLimitHoldsThoughAHostNeverEndsItsMigration) {
+  add_destinations(1, 1);
+  add_vm("vm", "a");
+  const std::string name = start_drain(kOld + "limits { time_limit_ms: 2000 }");
+  wait(6s);
+  ASSERT_TRUE(record("vm").attempt().cancel());
+  EXPECT_EQ(drain(name).state(), v1::Drain::INCOMPLETE);
+  EXPECT_EQ(drain(name).vms_blocked(), 1);
+}
+
+TEST_F(ShortRoomTest, AtItsTimeLimitItIsIncompleteBesideADeletedVmThatStillRuns) {
+  add_destinations(1, 1);
+  add_vm("vm", "a");
+  host("a").go_silent();
+  call(&Api::delete_vm, named("vm")).value();
+  const std::string name = start_drain(kOld + "limits { time_limit_ms: 2000 }");
+  wait(3s);
+  EXPECT_EQ(drain(name).state(), v1::Drain::INCOMPLETE);
+  EXPECT_EQ(drain(name).vms_blocked(), 1);
+}
+
 TEST_F(ShortRoomTest, ItsTimeLimitHoldsWhileItIsPaused) {
   add_host("to", {.rack = "new", .slots = 0});
   add_vms(1, "a");
