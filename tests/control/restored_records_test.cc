@@ -69,6 +69,7 @@ TEST(Generations, EveryKeyIsKeptOrDroppedByARestore) {
       {"kEvent", {keys::kEvent, true}},
       {"kEventHorizon", {keys::kEventHorizon, true}},
       {"kBooking", {keys::kBooking, true}},
+      {"kReserveBooking", {keys::kReserveBooking, true}},
       {"kPlanner", {keys::kPlanner, true}},
       {"kClock", {keys::kClock, true}},
       {"kProgress", {keys::kProgress, true}},

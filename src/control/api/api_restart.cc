@@ -126,6 +126,7 @@ absl::StatusOr<Calls::Write> plan_restart(Parts& parts, const v1::RestartVmReque
   absl::StatusOr<const Host*> destination = vm->owner;
   if (request.elsewhere()) {
     status.Update(inquiry.check_voters());
+    parts.recovery_room.update();
     destination = inquiry.find_destination(wish_to_recover(record, context));
     status.Update(destination.status());
   }

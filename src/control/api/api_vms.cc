@@ -72,6 +72,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
       return parts.context.now() < arrived + kSayWhyAfter ? not_yet(kWhy) : ask_again(kWhy);
     }
   }
+  parts.recovery_room.update();
   const absl::StatusOr<const Host*> chosen = first_host(parts, request);
   if (!chosen.ok()) return chosen.status();
   const Host& host = **chosen;
@@ -100,6 +101,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   if (absl::Status status = yield_to_later_calls(write, existence_of(request.name()), seen, fleet); !status.ok())
     return status;
   book(write.transaction, host, parts.context);
+  if (reserve > 0) parts.spare_room.book_for_vm(write.transaction);
   keep_apart(write.transaction, record.policy(), host, fleet);
   swap_in(write.transaction, keys::kVm + request.name(), 0, record);
   const HoldId hold = parts.placement.hold(request.name(), host, Resources::of(request.spec()), Bytes{}, nullptr);

@@ -260,7 +260,7 @@ void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
   const Standing standing = standing_of(vm, drain, context_.fleet, helpers_.placement);
   if (standing.blocked_by) {
     source.waiting |= is_for_lack_of_a_host(*standing.blocked_by);
-    source.remaining += awaits_room(drain, *standing.blocked_by);
+    source.remaining += awaits_room(drain, standing);
     return;
   }
   ++source.remaining;

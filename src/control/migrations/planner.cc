@@ -68,11 +68,12 @@ std::string Planner::Queue::pop() {
 }
 
 Planner::Planner(Context& context, const Membership& membership, const Reports& reports, Placement& placement,
-                 std::function<void(const Host&)> on_written)
+                 RecoveryRoom& recovery_room, std::function<void(const Host&)> on_written)
     : context_(context),
       membership_(membership),
       reports_(reports),
       placement_(placement),
+      recovery_room_(recovery_room),
       room_maker_(context, membership, placement),
       on_written_(std::move(on_written)),
       alarm_(context.timers, [this] { work(); }),
@@ -258,6 +259,7 @@ void Planner::review(const Vm& vm, bool redirect) {
     if (vm.record.has_attempt() ? attempt != vm.record.last_attempt() : attempt > vm.record.last_attempt()) return;
   }
 
+  const RecoveryRoom::Turn turn(recovery_room_, vm);
   Course course{.vm = vm.record, .redirect = redirect};
   if (migration) course.migration = migration->record;
   const bool queued = migration && migration->stored().state() == v1::Migration::QUEUED;
@@ -302,6 +304,7 @@ bool Planner::start(const Vm& vm, const Drain& drain) {
   if (is_outranked(migration)) return false;
   migration.set_drain(drain.name);
   course.vm.set_migration(migration.name());
+  const RecoveryRoom::Turn turn(recovery_room_, vm);
   advance(course, context_, reports_, placement_, true);
   if (course.clearing) room_maker_.begin(vm, course);
   if (migration.state() == v1::Migration::QUEUED) return false;

@@ -7,6 +7,7 @@
 
 #include "control/cluster/membership.h"
 #include "control/migrations/course.h"
+#include "control/migrations/recovery_room.h"
 #include "control/migrations/room_maker.h"
 #include "control/migrations/start_window.h"
 
@@ -16,7 +17,7 @@ class Planner : public Fleet::Listener {
  public:
   // `on_written` hears of a host when a write to one of its VMs has come to an end, in whatever way.
   Planner(Context& context, const Membership& membership, const Reports& reports, Placement& placement,
-          std::function<void(const Host&)> on_written);
+          RecoveryRoom& recovery_room, std::function<void(const Host&)> on_written);
 
   void on_planner_changed();
   void on_host(const Host& host) override;
@@ -80,6 +81,7 @@ class Planner : public Fleet::Listener {
   const Membership& membership_;
   const Reports& reports_;
   Placement& placement_;
+  RecoveryRoom& recovery_room_;
   RoomMaker room_maker_;
   std::function<void(const Host&)> on_written_;
   // The VMs of fenced hosts, by urgency_to_recover(), negated. The first to be reviewed gets what room there is.

@@ -22,6 +22,38 @@ Wish wish_to_recover(const cluster::VmRecord& record, const Context& context) {
   return wish;
 }
 
+Wish wish_for_room(const cluster::VmRecord& record, const Context& context, const Placement& placement) {
+  Wish wish = wish_to_recover(record, context);
+  if (context.fleet.fenced_hosts().contains(record.owner())) return wish;
+  for (const std::string& name : placement.failures().hosts_that_failed_to_start(record.name())) {
+    const Host* host = context.fleet.host(name);
+    if (host && placement.failures().doubts_about(*host, wish).avoided) wish.excluded.push_back(name);
+  }
+  constexpr size_t kMostExcluded = 32;
+  for (auto choice = placement.choose(wish); choice.doubts.avoided && wish.excluded.size() < kMostExcluded;
+       choice = placement.choose(wish))
+    wish.excluded.push_back(choice.host->name);
+  return wish;
+}
+
+bool needs_another_host(const Vm& vm) {
+  return vm.owner->record.fenced() || (vm.record.migration().empty() && migration::owners_start_failure(vm.record) &&
+                                       (vm.owner->up() || migration::is_down_after_failed_start(vm.record)));
+}
+
+bool awaits_word_of_copies(const cluster::VmRecord& record, const Context& context) {
+  if (context.fleet.fenced_hosts().contains(record.owner())) return !wait_for_rival_copies(record, context).empty();
+  // Only its owner's word says that this is the VM, and the real one may be on a host that has yet to report it.
+  return record.adopted().host() == record.owner() && may_have_rival_copy(record.name(), context);
+}
+
+std::optional<Clearing> clearing_to_recover(const Wish& wish, const Placement& placement) {
+  constexpr size_t kMostHostsAtFault = 2;
+  if (placement.failures().hosts_that_failed_to_start(wish.vm).size() > kMostHostsAtFault) return std::nullopt;
+  std::optional<Clearing> clearing = placement.clearing_for(wish);
+  return clearing && clearing->moves.empty() ? std::nullopt : clearing;
+}
+
 std::string obstacle_to_new_owner(const cluster::VmRecord& record, const Context& context, const Quorum& quorum) {
   if (context.awaits_majority() || quorum.is_lost()) return "too few voters are up; see `baton cluster show`";
   return wait_to_start_elsewhere(record, context);
@@ -33,6 +65,7 @@ bool RecoveryRehearsal::place_vms_of(const Names& hosts, const HostFilter& will_
   for (const std::string& name : hosts) {
     for (const Vm* vm : fleet.host(name)->vms) {
       if (vm->owner->name != name || !should_run(vm->record) || !context_.is_current(vm->record)) continue;
+      if (vm->owner->record.fenced() && placement_.holds_room_for(vm->name)) continue;
       in_order[{-urgency_to_recover(vm->record), vm->name}] = vm;
     }
   }

@@ -14,6 +14,14 @@ bool should_run(const cluster::VmRecord& record);
 int32_t urgency_to_recover(const cluster::VmRecord& record);
 // `record` is the VM's, with any changes that are yet to be written.
 Wish wish_to_recover(const cluster::VmRecord& record, const Context& context);
+// The same, but without the hosts that are avoided, unless its owner is fenced.
+Wish wish_for_room(const cluster::VmRecord& record, const Context& context, const Placement& placement);
+// Its owner is fenced, or has failed to start it.
+bool needs_another_host(const Vm& vm);
+// For such a VM: a copy that may be the real one keeps it from being started elsewhere.
+bool awaits_word_of_copies(const cluster::VmRecord& record, const Context& context);
+// For such a VM: the moves that would make room. No guest is disturbed for one that several hosts have failed to start.
+std::optional<Clearing> clearing_to_recover(const Wish& wish, const Placement& placement);
 // Why no other host could start the VM now, whatever room it had. Empty if one could.
 std::string obstacle_to_new_owner(const cluster::VmRecord& record, const Context& context, const Quorum& quorum);
 

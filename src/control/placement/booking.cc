@@ -6,31 +6,38 @@
 namespace baton::control {
 namespace {
 
-store::Entry our_booking(const Host& host, const Context& context) {
-  return {keys::kBooking + host.name,
-          fmt::format("{}:{}:{}", context.options.name, context.options.instance, context.creations_in_doubt)};
+Booking booking_of(const Host& host) {
+  return {{keys::kBooking + host.name, host.booking.value, host.booking.revision}, host.booked_since};
+}
+
+std::string our_name(const Context& context) {
+  return fmt::format("{}:{}:{}", context.options.name, context.options.instance, context.creations_in_doubt);
 }
 
 // An outcome can bring the key ahead of the watch, and so ahead of the VMs that others placed before it.
-bool is_ours(const Host& host, const Context& context) {
-  return host.booking.value == our_booking(host, context).value && host.booked_since <= context.fleet.caught_up();
+bool is_ours(const Booking& booking, const Context& context) {
+  return booking.entry.value == our_name(context) && booking.since <= context.fleet.caught_up();
 }
 
 // Until the watch has brought all that came before another's booking, this fails.
-store::Condition unwritten_since_seen(const Host& host, const Context& context) {
-  const Revision seen = host.booking.revision;
-  return {.key = keys::kBooking + host.name,
-          .revision = is_ours(host, context) ? seen : std::min(seen, context.fleet.caught_up())};
+store::Condition unwritten_since_seen(const Booking& booking, const Context& context) {
+  const Revision seen = booking.entry.revision;
+  return {.key = booking.entry.key,
+          .revision = is_ours(booking, context) ? seen : std::min(seen, context.fleet.caught_up())};
 }
 
 }  // namespace
 
 // Our own bookings are counted by their holds, so they need not conflict with each other.
-void book(store::Transaction& transaction, const Host& host, const Context& context) {
-  const store::Entry ours = our_booking(host, context);
-  transaction.conditions.push_back(is_ours(host, context) ? store::Condition{ours.key, ours.value}
-                                                          : unwritten_since_seen(host, context));
+void book(store::Transaction& transaction, const Booking& booking, const Context& context) {
+  const store::Entry ours{booking.entry.key, our_name(context)};
+  transaction.conditions.push_back(is_ours(booking, context) ? store::Condition{ours.key, ours.value}
+                                                             : unwritten_since_seen(booking, context));
   transaction.puts.push_back(ours);
+}
+
+void book(store::Transaction& transaction, const Host& host, const Context& context) {
+  book(transaction, booking_of(host), context);
 }
 
 void after_creation(const store::Outcome& outcome, Context& context) {
@@ -38,10 +45,10 @@ void after_creation(const store::Outcome& outcome, Context& context) {
 }
 
 void book_to_place(store::Transaction& transaction, const Host& host, bool leaves_room, const Context& context) {
-  const bool anothers = !host.booking.value.empty() && host.booking.value != our_booking(host, context).value;
+  const bool anothers = !host.booking.value.empty() && host.booking.value != our_name(context);
   if (!leaves_room || anothers) return book(transaction, host, context);
   // Not even by us. Whoever has seen the booking of the last slot must have seen every placement before it.
-  transaction.conditions.push_back(unwritten_since_seen(host, context));
+  transaction.conditions.push_back(unwritten_since_seen(booking_of(host), context));
 }
 
 // No controller books under this name.

@@ -6,8 +6,16 @@
 
 namespace baton::control {
 
+// A booking key as the mirror has it.
+struct Booking {
+  store::Entry entry;
+  // The revision at which it took its present value.
+  Revision since = 0;
+};
+
 // For a transaction that takes room on the host. It fails if another controller may have taken that room.
 void book(store::Transaction& transaction, const Host& host, const Context& context);
+void book(store::Transaction& transaction, const Booking& booking, const Context& context);
 // A creation of unknown outcome may yet commit, when no hold counts it any more. So the controller books under a new
 // name from then on, and treats what it booked before as another's.
 void after_creation(const store::Outcome& outcome, Context& context);

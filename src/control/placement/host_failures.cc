@@ -14,6 +14,7 @@ constexpr Duration kLongestAvoidance = 10min;
 constexpr Duration kRememberedFor = 1h;
 // A host that has failed to start more than this many is at fault, whatever they do elsewhere.
 constexpr size_t kMostVmsAtFault = 16;
+constexpr size_t kMostHostsRemembered = 8;
 constexpr Duration kRestForEachFailedStart = 50ms;
 // Less than the time after which the VM's owner tries again.
 constexpr Duration kLongestRest = 1s;
@@ -58,7 +59,9 @@ void HostFailures::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision
   }
   if (epoch_of_start_failure(record) > epoch_of_start_failure(before)) {
     const cluster::StartFailure& failure = *record.start_failures().rbegin();
-    ++failed_starts_[vm->name];
+    FailedStarts& starts = failed_starts_[vm->name];
+    ++starts.count;
+    if (starts.hosts.size() < kMostHostsRemembered) starts.hosts.insert(failure.host());
     note(failure.host(), {.unstarted_vms = {vm->name}, .least_memory_bytes = vm->resources.memory_bytes},
          kAfterARefusal, fmt::format("could not start VM {}: {}", vm->name, failure.reason()));
   }
@@ -151,10 +154,16 @@ bool HostFailures::may_be_the_vms_fault(const Scope& scope) const {
 }
 
 Duration HostFailures::rest_of(const Vm& vm) const {
-  const int64_t* count = find(failed_starts_, vm.name);
+  const FailedStarts* starts = find(failed_starts_, vm.name);
   const Failure* last = last_of(*vm.owner);
-  if (!count || !last) return {};
-  return std::min(kRestForEachFailedStart * (*count - 1), kLongestRest) - clock_.since(last->at_ms);
+  if (!starts || !last) return {};
+  return std::min(kRestForEachFailedStart * (starts->count - 1), kLongestRest) - clock_.since(last->at_ms);
+}
+
+const Names& HostFailures::hosts_that_failed_to_start(const std::string& vm) const {
+  static const Names kNone;
+  const FailedStarts* starts = find(failed_starts_, vm);
+  return starts ? starts->hosts : kNone;
 }
 
 size_t HostFailures::avoided_hosts() const {

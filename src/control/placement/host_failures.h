@@ -33,6 +33,8 @@ class HostFailures : public Fleet::Listener {
   // How long a VM that has failed to start should yet stay with its owner. The more hosts have failed at it, the
   // likelier it is at fault itself.
   Duration rest_of(const Vm& vm) const;
+  // The first few hosts that have failed to start the VM since it last ran.
+  const Names& hosts_that_failed_to_start(const std::string& vm) const;
   // Leaves out one that has failed only at VMs which no host has been able to start.
   bool is_avoided(const Host& host) const;
   size_t avoided_hosts() const;
@@ -58,6 +60,10 @@ class HostFailures : public Fleet::Listener {
     std::optional<Scope> scope;
     Duration avoided_for{};
   };
+  struct FailedStarts {
+    int64_t count = 0;
+    Names hosts;
+  };
   struct InRack {
     const Host* host = nullptr;
     uint64_t at_ms = 0;
@@ -75,7 +81,7 @@ class HostFailures : public Fleet::Listener {
   const ClusterClock& clock_;
   std::unordered_map<const Host*, Failure> failures_;
   // By VM, since it last ran.
-  std::map<std::string, int64_t> failed_starts_;
+  std::map<std::string, FailedStarts> failed_starts_;
   // By VM, since it last moved, and by destination: when an attempt last failed in a way that says nothing of others.
   std::map<std::string, std::map<std::string, uint64_t>> tried_in_vain_;
   // The last two hosts of each rack to fail, the earlier first.

@@ -138,9 +138,14 @@ const Placement::Hold* Placement::kept_for(const Wish& wish) const {
   return hold == holds_.end() || wish.excludes(*hold->second.host) ? nullptr : &hold->second;
 }
 
+const Host* Placement::host_with_room_on_its_way(const Wish& wish) const {
+  const Room* room = expected_.find(wish.need, [&](const Host& host) { return wish.excludes(host); });
+  return room ? room->host : nullptr;
+}
+
 std::optional<Clearing> Placement::clearing_for(const Wish& wish) const {
   const Hold* kept = kept_for(wish);
-  if (kept && consider(*kept->host, wish.need).reason == v1::REASON_NONE) return std::nullopt;
+  if (kept && kept->host->up() && consider(*kept->host, wish.need).reason == v1::REASON_NONE) return std::nullopt;
   if (expected_.find(wish.need, [&](const Host& host) { return wish.always_excludes(host); })) return std::nullopt;
   if (awaits_a_rival(wish)) return std::nullopt;
   Draft draft(open_);

@@ -78,6 +78,8 @@ class Placement : public Fleet::Listener {
   Choice consider(const Host& host, const Need& need) const;
   // On a host that is up: now, or once the migrations that are under way have ended.
   bool may_have_room(const Wish& wish) const;
+  // One that is up, and will have room if the migrations that are under way succeed. Otherwise null.
+  const Host* host_with_room_on_its_way(const Wish& wish) const;
   // For a VM that choose() gave no host: the moves that would make room, unless room is on its way already.
   std::optional<Clearing> clearing_for(const Wish& wish) const;
   // Why choose() or consider() gave no host.
@@ -113,9 +115,21 @@ class Placement : public Fleet::Listener {
                             const Host* source);
   void release(const HoldId& id);
   // Takes room that may not be free yet. Once it is, choose() gives it to that VM.
-  void keep_room(const Vm& vm, const Host& host);
+  HoldId keep_room(const Vm& vm, const Host& host);
+  // Takes room for no VM in particular, until it is released.
+  [[nodiscard]] HoldId set_aside(const Host& host, const Resources& resources) { return take("", {&host, resources}); }
   void stop_keeping_room(const std::string& vm);
   bool is_room_kept_for(const Wish& wish) const { return kept_for(wish) != nullptr; }
+  bool holds_room_for(const std::string& vm) const;
+  bool holds_room_on(const Host& host) const { return seats_.at(&host).held.slots > 0; }
+  // Its host takes VMs, and has that room now.
+  bool is_free(const HoldId& id) const;
+  // Nothing for a host that takes no VMs.
+  Resources free_on(const Host& host) const;
+  // How many holds have ended so far.
+  uint64_t releases() const { return releases_; }
+  // The host's room may have changed.
+  std::function<void(const Host&)> on_recount = [](const Host&) {};
   // The VMs that drains have yet to place. Room that they cannot do without is kept for them.
   Demand& waiting() { return reserves_.waiting; }
   // What a draining host's open attempts have yet to send.
@@ -254,6 +268,7 @@ class Placement : public Fleet::Listener {
   void on_bandwidth() override { widths_are_stale_ = true; }
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_report_about(const Host& host);
+  HoldId take(const std::string& vm, const Hold& hold);
   void remember_destination(const Host& source, const Host& host);
   // Null for no host, or one that has not been counted.
   const Seat* seat_of(const Host* host) const;
@@ -287,13 +302,13 @@ class Placement : public Fleet::Listener {
   std::map<std::string, Rack> racks_;
   std::unordered_map<const Host*, Seat> seats_;
   // The hosts that take VMs now; those that would, but for a cordon; and those that may have more room by themselves,
-  // with all that they may have, and with what they will have if all goes well.
+  // with all that they may have. The last has those of them that are up, with what they will have if all goes well.
   RoomIndex open_;
   RoomIndex cordoned_;
   RoomIndex awaited_;
   RoomIndex expected_;
   std::map<HoldId, Hold> holds_;
-  // By VM. The hold may have been released.
+  // By VM.
   std::map<std::string, HoldId> kept_;
   Reserves reserves_;
   PoolLoads pool_loads_;
@@ -304,6 +319,7 @@ class Placement : public Fleet::Listener {
   bool has_counted_all_ = false;
   bool widths_are_stale_ = false;
   uint64_t choices_ = 0;
+  uint64_t releases_ = 0;
 };
 
 }  // namespace baton::control

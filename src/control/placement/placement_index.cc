@@ -126,13 +126,33 @@ Bytes Placement::bytes_on_their_way(const Host& host) const {
 HoldId Placement::hold(const std::string& vm, const Host& host, const Resources& resources, Bytes incoming,
                        const Host* source) {
   if (const Hold* kept = kept_for({.vm = vm}); kept && kept->host == &host) stop_keeping_room(vm);
-  Seat& seat = seats_[&host];
-  seat.held += resources;
-  seat.held_bytes += incoming;
-  seat.chosen = racks_[host.spec().rack()].chosen = ++choices_;
-  recount(host);
+  seats_[&host].chosen = racks_[host.spec().rack()].chosen = ++choices_;
   if (source) remember_destination(*source, host);
-  return holds_.emplace(HoldId{vm, choices_}, Hold{&host, resources, incoming}).first->first;
+  return take(vm, {&host, resources, incoming});
+}
+
+HoldId Placement::take(const std::string& vm, const Hold& hold) {
+  Seat& seat = seats_[hold.host];
+  seat.held += hold.resources;
+  seat.held_bytes += hold.incoming;
+  recount(*hold.host);
+  return holds_.emplace(HoldId{vm, ++choices_}, hold).first->first;
+}
+
+bool Placement::holds_room_for(const std::string& vm) const {
+  const auto first = holds_.lower_bound({vm});
+  return first != holds_.end() && first->first.vm == vm;
+}
+
+bool Placement::is_free(const HoldId& id) const {
+  const auto hold = holds_.find(id);
+  const Room* room = hold == holds_.end() ? nullptr : open_.room_on(*hold->second.host);
+  return room && (room->free + hold->second.resources).covers(hold->second.resources);
+}
+
+Resources Placement::free_on(const Host& host) const {
+  const Room* room = open_.room_on(host);
+  return room ? room->free : Resources{};
 }
 
 void Placement::remember_destination(const Host& source, const Host& host) {
@@ -148,6 +168,8 @@ void Placement::remember_destination(const Host& source, const Host& host) {
 void Placement::release(const HoldId& id) {
   const auto hold = holds_.extract(id);
   if (!hold) return;
+  ++releases_;
+  if (const HoldId* kept = find(kept_, id.vm); kept && *kept == id) kept_.erase(hold.key().vm);
   Seat& seat = seats_[hold.mapped().host];
   seat.held -= hold.mapped().resources;
   seat.held_bytes -= hold.mapped().incoming;
@@ -169,9 +191,9 @@ Placement::Trial::~Trial() {
   }
 }
 
-void Placement::keep_room(const Vm& vm, const Host& host) {
+HoldId Placement::keep_room(const Vm& vm, const Host& host) {
   stop_keeping_room(vm.name);
-  kept_[vm.name] = hold(vm.name, host, vm.resources, Bytes{}, nullptr);
+  return kept_[vm.name] = take(vm.name, {&host, vm.resources});
 }
 
 void Placement::stop_keeping_room(const std::string& vm) {
@@ -250,6 +272,7 @@ void Placement::recount(const Host& host) {
   count(seat, true);
   seat.room = {&host, seat.kind ? seat.kind->offer : nullptr, std::move(free), seat.rank.load, size_class(seat.limits)};
   index_room(seat);
+  on_recount(host);
   // A host may register again and again, with another offer or rack each time.
   if (earlier_kind && earlier_kind->hosts + earlier_kind->cordoned == 0) {
     std::erase_if(kinds_, [&](const auto& entry) { return &entry.second == earlier_kind; });
@@ -272,6 +295,7 @@ void Placement::index_room(const Seat& seat) {
     return expected_.erase(host);
   }
   awaited_.set({&host, seat.room.offer, seat.at_best().free + arrived});
+  if (!up) return expected_.erase(host);
   expected_.set({&host, seat.room.offer, seat.room.free + leaving(host) + seat.queued_aside});
 }
 

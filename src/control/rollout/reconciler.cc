@@ -222,6 +222,7 @@ void RolloutReconciler::begin_hosts(const Rollout& rollout) {
   if (most == 0) return;
   if (context_.now() < next_search_ || context_.fleet.caught_up() < written_at_)
     return alarm_.ring_by(std::max(next_search_, next_pass_));
+  helpers_.recovery_room.update();
   std::vector<const Host*> hosts = next_candidates(rollout, most);
   while (!hosts.empty() && !has_room_for(rollout, hosts)) hosts.resize(hosts.size() / 2);
   // A search in vain costs the most.
@@ -264,6 +265,8 @@ bool RolloutReconciler::can_be_tried(const Rollout& rollout, const Host& host) {
     block_if_no_room_will_come(rollout, host);
     return false;
   }
+  // A cordon would take back the room that a VM has been promised there.
+  if (helpers_.placement.holds_room_on(host)) return false;
   if (vm_not_yet_due(host, rollout, context_)) return false;
   return helpers_.spare_room.percent_without({host.name}) >= rollout.stored().limits().reserve_percent();
 }
@@ -296,6 +299,7 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
   // limits were checked, whichever planner sent them and however late they arrived.
   const std::string window = keys::kTopic + "rollout-window";
   store::Transaction transaction{.conditions = {context_.fleet.no_new_decisions(window)}, .puts = {{window, "begun"}}};
+  if (rollout.stored().limits().reserve_percent() > 0) helpers_.spare_room.book_for_hosts(transaction);
   for (const Host* host : hosts) {
     absl::StatusOr<NewDrain> drain = plan_drain_of(rollout, host->name, context_);
     // There are too many drains for now.

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "control/cluster/membership.h"
+#include "control/migrations/recovery_room.h"
 #include "control/rollout/host_queue.h"
 #include "control/rollout/spare_room.h"
 #include "control/status/views.h"
@@ -19,6 +20,7 @@ class RolloutReconciler : public Fleet::Listener {
     const Views& views;
     const Placement& placement;
     SpareRoom& spare_room;
+    RecoveryRoom& recovery_room;
   };
 
   RolloutReconciler(Context& context, Helpers helpers);

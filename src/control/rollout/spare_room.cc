@@ -1,6 +1,10 @@
 // Adds up each host's limits, and what is free on those that take VMs.
 #include "control/rollout/spare_room.h"
 
+#include "control/placement/booking.h"
+#include "control/state/keys.h"
+#include "migration/ownership/record.h"
+
 namespace baton::control {
 namespace {
 
@@ -15,27 +19,59 @@ void add(std::array<double, 3>& total, const std::array<double, 3>& amounts, dou
   for (size_t i = 0; i < total.size(); ++i) total[i] += sign * amounts[i];
 }
 
-// One with an attempt has its room at the destination already.
+// One that is leaving has its room at the destination already. One that is arriving will have to leave again.
 void take_room_for_vms(std::array<double, 3>& free, const Host& host) {
   for (const Vm* vm : host.vms) {
-    if (vm->owner == &host && !vm->record.has_attempt()) add(free, amounts_of(vm->resources), -1);
+    const std::string& restarts_on = migration::restart_destination(vm->record);
+    const std::string& bound_for = restarts_on.empty() ? host_to_run(vm->record) : restarts_on;
+    if (bound_for == host.name && !vm->record.deleting()) add(free, amounts_of(vm->resources), -1);
   }
 }
 
-bool is_emptying(const Host& host, const Fleet& fleet) {
-  return host.cordoned() && std::ranges::any_of(fleet.rollouts(), [&](const auto& entry) {
-           return entry.second.hosts_in[v1::RolloutHost::EMPTYING].contains(host.name);
-         });
+bool is_draining(const Host& host, const Fleet& fleet) {
+  return std::ranges::any_of(
+      host.cordons, [&](const Cordon* cordon) { return fleet.unfinished_drains().contains(cordon->stored().drain()); });
 }
 
 }  // namespace
 
-void SpareRoom::on_host_load(const Host& host) {
+SpareRoom::SpareRoom(Context& context, Placement& placement)
+    : context_(context), placement_(placement), booking_{keys::kReserveBooking} {
+  context.fleet.add_listener(*this);
+  placement.on_recount = [this](const Host& host) { recount_soon(host); };
+}
+
+void SpareRoom::on_drain(const Drain& drain) {
   if (!counting_) return;
-  const Resources limits = host.in_service() ? Resources::of(host.spec()) : Resources{};
-  Share share{.capacity = amounts_of(limits)};
-  if (host.up() && !host.cordoned()) share.free = amounts_of(limits - fleet_.used_on(host));
-  if (is_emptying(host, fleet_)) take_room_for_vms(share.free, host);
+  for (const std::string& name : drain.hosts) {
+    if (const Host* host = context_.fleet.host(name)) recount_soon(*host);
+  }
+}
+
+void SpareRoom::on_other_record(const std::string& key, const std::string* value, Revision revision) {
+  if (key != booking_.key || !value || revision <= booking_.revision) return;
+  if (*value != booking_.value) booked_since_ = revision;
+  booking_ = {key, *value, revision};
+}
+
+void SpareRoom::book_for_vm(store::Transaction& transaction) const {
+  book(transaction, {booking_, booked_since_}, context_);
+}
+
+void SpareRoom::book_for_hosts(store::Transaction& transaction) const {
+  transaction.conditions.push_back(
+      {.key = booking_.key, .revision = std::min(booking_.revision, context_.fleet.caught_up())});
+  transaction.puts.push_back({booking_.key, "rollout"});
+}
+
+void SpareRoom::recount_soon(const Host& host) {
+  if (counting_) changed_.insert(&host);
+}
+
+void SpareRoom::recount(const Host& host) {
+  Share share{.capacity = amounts_of(host.in_service() ? Resources::of(host.spec()) : Resources{}),
+              .free = amounts_of(placement_.free_on(host))};
+  if (host.in_service() && is_draining(host, context_.fleet)) take_room_for_vms(share.free, host);
   const Share before = std::exchange(shares_[&host], share);
   add(total_.capacity, before.capacity, -1);
   add(total_.capacity, share.capacity, 1);
@@ -44,12 +80,14 @@ void SpareRoom::on_host_load(const Host& host) {
 }
 
 double SpareRoom::percent_without(const Names& hosts, const Resources& also_taken) {
+  const Fleet& fleet = context_.fleet;
   if (!std::exchange(counting_, true)) {
-    for (const auto& [name, host] : fleet_.hosts()) on_host_load(host);
+    for (const auto& [name, host] : fleet.hosts()) recount(host);
   }
+  for (const Host* host : std::exchange(changed_, {})) recount(*host);
   Amounts free = total_.free;
   for (const std::string& name : hosts) {
-    const Host& host = fleet_.hosts().at(name);
+    const Host& host = fleet.hosts().at(name);
     add(free, shares_[&host].free, -1);
     take_room_for_vms(free, host);
   }

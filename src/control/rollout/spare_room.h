@@ -1,38 +1,53 @@
-// The share of the fleet's slots, memory and devices that is free, for a rollout's reserve.
+// The share of the fleet's slots, memory and devices that is free, for the reserves of fencing and of a rollout.
+//
+// It adds up what placement has to give, so room that is held or kept for a VM is not free. Nor is the room that the
+// VMs of draining hosts have yet to be given.
 #pragma once
 
 #include <array>
 #include <unordered_map>
 
-#include "control/state/fleet.h"
+#include "control/placement/placement.h"
+#include "control/state/context.h"
 
 namespace baton::control {
 
 class SpareRoom : public Fleet::Listener {
  public:
-  explicit SpareRoom(Fleet& fleet) : fleet_(fleet) { fleet.add_listener(*this); }
+  SpareRoom(Context& context, Placement& placement);
 
-  // Of the scarcest of the three, once these hosts are cordoned, and their VMs and those of the hosts that are emptying
-  // have moved. The first call counts the whole fleet, and the totals follow each change from then on.
+  // Of the scarcest of the three, once these hosts are cordoned, and their VMs and those of the hosts that are draining
+  // have moved. The first call counts the whole fleet, and later ones only the hosts that have changed.
   double percent_without(const Names& hosts, const Resources& also_taken = {});
+
+  // For a transaction that was checked against a reserve. It fails if another controller may have used that room.
+  void book_for_vm(store::Transaction& transaction) const;
+  // No hold counts the hosts that this one takes out, so it also stops this controller's own creations.
+  void book_for_hosts(store::Transaction& transaction) const;
 
  private:
   using Amounts = std::array<double, 3>;
   // A resource that a host does not limit counts as 0.
   struct Share {
     Amounts capacity{};
-    // Negative for a host that is emptying: the room that its VMs have yet to be given.
+    // Negative for a host that is draining: the room that its VMs have yet to be given.
     Amounts free{};
   };
 
-  void on_host(const Host& host) override { on_host_load(host); }
-  void on_host_load(const Host& host) override;
-  void on_rollout_step(const Host& host) override { on_host_load(host); }
+  void on_drain(const Drain& drain) override;
+  void on_other_record(const std::string& key, const std::string* value, Revision revision) override;
+  void recount_soon(const Host& host);
+  void recount(const Host& host);
 
-  const Fleet& fleet_;
+  const Context& context_;
+  const Placement& placement_;
   bool counting_ = false;
+  std::set<const Host*, ByName> changed_;
   std::unordered_map<const Host*, Share> shares_;
   Share total_;
+  // As in Host.
+  store::Entry booking_;
+  Revision booked_since_ = 0;
 };
 
 }  // namespace baton::control

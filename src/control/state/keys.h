@@ -41,6 +41,8 @@ inline const std::string kEvent = kMirrored + "event/";                // EventR
 inline const std::string kEventHorizon = kMirrored + "event-horizon";  // EventHorizon
 // By host: the controller that last booked a slot there, unless a cordon has come since. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
+// The same for the fleet's spare room, while a reserve is kept. See rollout/spare_room.h.
+inline const std::string kReserveBooking = kMirrored + "reserve-booking";
 // The name of the controller that plans. Its revision is that planner's term.
 inline const std::string kPlanner = kMirrored + "planner";
 inline const std::string kClock = kMirrored + "clock";        // ClockReading

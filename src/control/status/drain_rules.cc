@@ -29,11 +29,11 @@ int tries_allowed(v1::Reason reason) {
   }
 }
 
-// The same while a host that has not been tried has room. A lost attempt may be the source's fault, and a large fleet
-// would never run out of hosts for that.
-int tries_allowed_beside_room(v1::Reason reason) {
+// The same while a host that has not been tried has room. A lost attempt may be the source's fault, and what was
+// tried is forgotten in time, so those have a limit. It leaves a try for every host.
+int tries_allowed_beside_room(v1::Reason reason, const Fleet& fleet) {
   if (reason == v1::REASON_NO_CAPACITY) return std::numeric_limits<int>::max();
-  return reason == v1::REASON_PEER_LOST ? 20 : tries_allowed(reason);
+  return reason == v1::REASON_PEER_LOST ? 20 + static_cast<int>(fleet.hosts().size()) : tries_allowed(reason);
 }
 
 }  // namespace
@@ -42,9 +42,9 @@ bool is_for_lack_of_a_host(const v1::Failure& failure) {
   return failure.reason() == v1::REASON_NO_CAPACITY || failure.reason() == v1::REASON_INCOMPATIBLE;
 }
 
-bool awaits_room(const Drain& drain, const v1::Failure& failure) {
+bool awaits_room(const Drain& drain, const Standing& standing) {
   return drain.stored().limits().wait_for_room() && !drain.record.out_of_time() &&
-         failure.reason() == v1::REASON_NO_CAPACITY;
+         (standing.lacks_a_host || standing.blocked_by->reason() == v1::REASON_NO_CAPACITY);
 }
 
 Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement) {
@@ -70,7 +70,7 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
     const bool found_no_host = latest->reason() == v1::REASON_INCOMPATIBLE && migration.attempts() == 0;
     const v1::Reason reason = found_no_host ? v1::REASON_NO_CAPACITY : latest->reason();
     const int count = ++failures[reason];
-    if (count >= tries_allowed_beside_room(reason)) return {.blocked_by = latest};
+    if (count >= tries_allowed_beside_room(reason, fleet)) return {.blocked_by = latest};
     if (count >= tries_allowed(reason)) tried_enough = latest;
   }
   const bool lacked_a_host = latest && is_for_lack_of_a_host(*latest);
@@ -79,7 +79,7 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
   const Placement::Choice choice = placement.choose(wish);
   if (tried_enough && !choice.is_untried()) return {.blocked_by = tried_enough};
   if (lacked_a_host && !choice.host && !placement.is_room_kept_for(wish) && !placement.clearing_for(wish))
-    standing.blocked_by = latest;
+    return {.blocked_by = latest, .lacks_a_host = true};
   return standing;
 }
 

@@ -11,14 +11,16 @@ struct Standing {
   const v1::Failure* blocked_by = nullptr;
   // Otherwise it may be tried from this cluster time on.
   uint64_t retry_at = 0;
+  // It is blocked only because no host can take it now.
+  bool lacks_a_host = false;
 };
 
 // For a VM that is on one of the drain's hosts and is not migrating.
 // Such a VM is blocked only for as long as no host can take it.
 bool is_for_lack_of_a_host(const v1::Failure& failure);
 
-// The drain does not end for a VM that is blocked by this.
-bool awaits_room(const Drain& drain, const v1::Failure& failure);
+// For a VM that is blocked: the drain does not end while it stands so.
+bool awaits_room(const Drain& drain, const Standing& standing);
 
 Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement);
 

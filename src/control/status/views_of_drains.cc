@@ -165,9 +165,9 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
       count_progress(*vm, report.progress, work, census.forecast);
       work.reported_at = std::max(work.reported_at, report.heard_at);
       census.percent_moving += report.percent_done;
-    } else if (const v1::Failure* failure = standing_of(*vm, drain, fleet_, placement_).blocked_by) {
-      add_blocker(view, vm->name, host, *failure);
-      if (awaits_room(drain, *failure)) census.without_room = vm;
+    } else if (const Standing standing = standing_of(*vm, drain, fleet_, placement_); standing.blocked_by) {
+      add_blocker(view, vm->name, host, *standing.blocked_by);
+      if (awaits_room(drain, standing)) census.without_room = vm;
     } else {
       const Duration wait = wait_for_schedule(*vm, drain, context_);
       if (wait == 0s) census.queued = vm;
