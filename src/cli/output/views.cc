@@ -434,6 +434,7 @@ std::string details(const v1::Migration& migration) {
       {"To", migration.destination()},
       {"Drain", migration.drain()},
       {"Makes room for", migration.makes_room_for()},
+      {"Separates from", migration.separates_from()},
       {"State", state_of(migration)},
       {"Done", done_of(migration)},
       {"Now", migration.waiting_for()},

@@ -14,8 +14,6 @@ namespace {
 constexpr size_t kLongestReason = 200;
 // More than this means that a script is leaking them. The limit is per owner, so that it cannot lock the others out.
 constexpr int kMostCordonsOfOneOwner = 32;
-// A cordon of more hosts stops every placement that is under way, and not only those to its own hosts.
-constexpr size_t kMostHostsBooked = 16;
 
 using Cordons = std::set<const Cordon*, ByName>;
 
@@ -95,8 +93,8 @@ absl::Status add_cordon(store::Transaction& transaction, const v1::Cordon& cordo
     *record.mutable_selector()->mutable_labels() = selector.labels();
   }
   swap_in(transaction, keys::kCordon + cordon.name(), 0, record);
-  // A selector may also match a host that has joined unknown to this mirror.
-  if (hosts.size() > kMostHostsBooked || record.selector().ByteSizeLong() > 0) {
+  // A selector may also match a host that has joined unknown to this mirror. It counts as one that joined afterwards.
+  if (hosts.size() + surplus->size() > kMostHostsBooked) {
     transaction.puts.push_back({keys::kNewestCordon, cordon.name()});
   } else {
     for (const auto& host : hosts) stop_bookings(transaction, host);

@@ -68,13 +68,14 @@ std::string Planner::Queue::pop() {
 }
 
 Planner::Planner(Context& context, const Membership& membership, const Reports& reports, Placement& placement,
-                 RecoveryRoom& recovery_room, std::function<void(const Host&)> on_written)
+                 RecoveryRoom& recovery_room, StorageProbes& probes, std::function<void(const Host&)> on_written)
     : context_(context),
       membership_(membership),
       reports_(reports),
       placement_(placement),
       recovery_room_(recovery_room),
       room_maker_(context, membership, placement),
+      stalled_starts_(context, reports, placement, probes),
       on_written_(std::move(on_written)),
       alarm_(context.timers, [this] { work(); }),
       released_alarm_(context.timers, [this] { finish_released_migrations(); }) {
@@ -86,6 +87,7 @@ void Planner::on_planner_changed() {
   const bool takes_over = !std::exchange(was_planning_, membership_.planning());
   if (!membership_.planning()) {
     revisits_.clear();
+    stalled_starts_.forget_all();
     ending_.clear();
     untallied_.clear();
     waiting_for_limit_.clear();
@@ -115,7 +117,13 @@ void Planner::on_host(const Host& host) {
   }
 }
 
+void Planner::on_obstacle(const std::string& name) {
+  const Vm* vm = context_.fleet.vm(name);
+  if (vm && !stalled_starts_.obstacle_to(*vm).empty()) review_soon(name);
+}
+
 void Planner::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  stalled_starts_.forget(before.name());
   if (vm) return review_soon(vm->name);
   revisits_.erase(before.name());
   stop_waiting_for_limit(before.name());
@@ -250,7 +258,8 @@ void Planner::review(const Vm& vm, bool redirect) {
   stop_waiting_for_limit(vm.name);
   count_late_tally(vm);
   const Migration* migration = fleet.migration(vm.record.migration());
-  const bool at_rest = vm.record.migration().empty() && vm.record.start_failures().empty() && !vm.record.deleting();
+  const bool at_rest = vm.record.migration().empty() && vm.record.start_failures().empty() && !vm.record.deleting() &&
+                       stalled_starts_.obstacle_to(vm).empty();
   if (at_rest && fleet.fenced_hosts().empty() && context_.is_current(vm.record)) return;
   // The two records are written together, and the mirror may have only one of them yet.
   if (!vm.record.migration().empty()) {
@@ -265,6 +274,7 @@ void Planner::review(const Vm& vm, bool redirect) {
   const bool queued = migration && migration->stored().state() == v1::Migration::QUEUED;
   const bool may_start = queued && may_leave_queue(vm, migration->stored());
   advance_in_turn(vm, course, may_start);
+  stalled_starts_.steer(vm, course);
   if (course.clearing) room_maker_.begin(vm, course);
   // Those that wait for room after a fence look again together, so that room which is freed goes by priority too.
   if (course.revisit > 0s && vm.owner->record.fenced())

@@ -9,6 +9,7 @@
 #include "control/migrations/course.h"
 #include "control/migrations/recovery_room.h"
 #include "control/migrations/room_maker.h"
+#include "control/migrations/stalled_starts.h"
 #include "control/migrations/start_window.h"
 
 namespace baton::control {
@@ -17,10 +18,12 @@ class Planner : public Fleet::Listener {
  public:
   // `on_written` hears of a host when a write to one of its VMs has come to an end, in whatever way.
   Planner(Context& context, const Membership& membership, const Reports& reports, Placement& placement,
-          RecoveryRoom& recovery_room, std::function<void(const Host&)> on_written);
+          RecoveryRoom& recovery_room, StorageProbes& probes, std::function<void(const Host&)> on_written);
 
   void on_planner_changed();
   void on_host(const Host& host) override;
+  // Its host may be unable to start it.
+  void on_obstacle(const std::string& name);
   // The VMs of fenced hosts that are less urgent than this leave the room to those that are about to join them.
   std::function<int32_t()> priority_awaited = [] { return INT32_MIN; };
 
@@ -83,6 +86,7 @@ class Planner : public Fleet::Listener {
   Placement& placement_;
   RecoveryRoom& recovery_room_;
   RoomMaker room_maker_;
+  StalledStarts stalled_starts_;
   std::function<void(const Host&)> on_written_;
   // The VMs of fenced hosts, by urgency_to_recover(), negated. The first to be reviewed gets what room there is.
   std::set<std::pair<int32_t, std::string>> lost_;
