@@ -126,9 +126,22 @@ TEST_F(OverloadTest, ACordonOfOneHostStopsOnlyThePlacementsToThatHost) {
   EXPECT_FALSE(would_commit(to_b));
 }
 
-TEST_F(OverloadTest, ACordonOfARackStopsPlacementsToHostsThatItsWriterDidNotKnowToBeThere) {
+TEST_F(OverloadTest, ACordonOfARackStopsOnlyThePlacementsToThatRack) {
   const store::Transaction to_b = held_placement("b");
   call(&Api::cordon_hosts, "selector { racks: 'c' } reason: 'test'").value();
+  EXPECT_TRUE(would_commit(to_b));
+  call(&Api::cordon_hosts, "selector { racks: 'b' } reason: 'test'").value();
+  EXPECT_FALSE(would_commit(to_b));
+}
+
+TEST_F(OverloadTest, AHostThatACordonsWriterDidNotKnowOfIsSafeOnlyOnceNoPlacementCanReachIt) {
+  const store::Transaction to_b = held_placement("b");
+  fail("vm", v1::REASON_CANCELLED, /*retry=*/false);
+  const auto cordon =
+      parse<cluster::CordonRecord>("cordon { name: 'late' owner: 'operator:bob' } hosts: 'c' selector { racks: 'b' }");
+  store.write({.puts = {{keys::kCordon + "late", cordon.SerializeAsString()}}});
+  for (const Time limit = queue.now() + 3s; !call(&Api::get_host, named("b"))->safe_to_reboot(); wait(1ms))
+    ASSERT_LT(queue.now(), limit);
   EXPECT_FALSE(would_commit(to_b));
 }
 

@@ -14,6 +14,17 @@ constexpr Duration kTimeToFollow = 1s;
 // If this many cannot reach the storage, the fault is hardly theirs. The owner gives the VM back by itself in the end.
 constexpr size_t kMostHostsAsked = 16;
 
+// The two changes with which the owner itself gives a VM back.
+bool record_failed_start(cluster::VmRecord& record, const Host& owner, const std::string& reason) {
+  return std::ranges::all_of(std::array{cluster::Change::RECOVER, cluster::Change::START_FAILED}, [&](auto kind) {
+    cluster::Change change;
+    change.set_kind(kind);
+    change.set_epoch(record.epoch());
+    change.set_reason(reason);
+    return migration::apply_change(record, HostName{owner.name}, RunNumber{owner.record.run()}, change);
+  });
+}
+
 }  // namespace
 
 std::string StalledStarts::obstacle_to(const Vm& vm) const {
@@ -32,7 +43,10 @@ void StalledStarts::steer(const Vm& vm, Course& course) {
   Inquiry& inquiry = inquiries_[vm.name];
   const Host* host = host_with_storage(wish_to_recover(course.vm, context_), inquiry);
   if (!host || !only_owner_is_cut_off(vm, inquiry)) return;
-  if (!migration::take_back(course.vm, obstacle, HostName{host->name})) return;
+  cluster::VmRecord record = course.vm;
+  if (!record_failed_start(record, *vm.owner, obstacle) || !migration::reassign(record, HostName{host->name})) return;
+  course.vm = std::move(record);
+  course.vm.set_newly_placed(true);
   course.placed = host;
   course.notes.emplace_back("vm_reassigned", "to " + host->name);
 }

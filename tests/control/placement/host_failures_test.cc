@@ -49,6 +49,15 @@ TEST_F(HostFailuresTest, AVmIsOfferedToEachHostOnceHoweverManyRefuseIt) {
   EXPECT_EQ(std::set(tried.begin(), tried.end()).size(), tried.size());
 }
 
+TEST_F(HostFailuresTest, ADrainTriesEveryHostBeforeItBlocksAVmForLostPeers) {
+  add_neighbours(100);
+  add_host("sound", {.rack = "old"});
+  add_vms(1, "sound");
+  add_vm("db", "a");
+  start_drain("selector { hosts: 'a' } settings { deadline_ms: 300 }");
+  EXPECT_GT(fail_until_offered_to("sound", "db", v1::REASON_PEER_LOST).size(), 100);
+}
+
 TEST_F(HostFailuresTest, AVmLeavesARackInWhichTwoHostsCouldNotBeReached) {
   add_neighbours(30);
   add_destinations(1, 1);
