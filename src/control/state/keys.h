@@ -41,11 +41,13 @@ inline const std::string kEvent = kMirrored + "event/";                // EventR
 inline const std::string kEventHorizon = kMirrored + "event-horizon";  // EventHorizon
 // By host: the controller that last booked a slot there, unless a cordon has come since. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
+// The same for the fleet's spare room, while a reserve is kept. See rollout/spare_room.h.
+inline const std::string kReserveBooking = kMirrored + "reserve-booking";
 // The name of the controller that plans. Its revision is that planner's term.
 inline const std::string kPlanner = kMirrored + "planner";
 inline const std::string kClock = kMirrored + "clock";        // ClockReading
 inline const std::string kProgress = kMirrored + "progress";  // ProgressBoard
-// The name of the last cordon to be made of racks, of labels or of many hosts. See Fleet::no_new_cordons.
+// The name of the last cordon to be made of many hosts, or to be joined by one. See Fleet::no_new_cordons.
 inline const std::string kNewestCordon = kMirrored + "newest-cordon";
 // By a small hash of a topic. Only the revision matters: that of the last call to decide any of it. See
 // Calls::Subjects.
