@@ -318,6 +318,23 @@ TEST_F(PolicyTest, ADryRunSeesWhatWouldNotLeaveWithinTheTimeLimit) {
   EXPECT_EQ(blocked("h1", "limits { time_limit_ms: 27000 cap_bytes_per_s: 1048576 }"), 1);
 }
 
+TEST_F(PolicyTest, AStoppedGuestWaitsNeitherForItsNoticeNorForItsHost) {
+  add_hosts(3);
+  ASSERT_TRUE(create("stopped", "notice_ms: 3600000", "h0").ok());
+  host("h0").go_silent();
+  cluster::VmRecord off = record("stopped");
+  off.set_power(cluster::VmRecord::OFF);
+  off.clear_epoch_run();
+  off.clear_running_run();
+  store.write({.puts = {{keys::kVm + "stopped", off.SerializeAsString()}}});
+  wait(15s);
+  EXPECT_EQ(call(&Api::start_drain, "selector { hosts: 'h0' } dry_run: true")->vms_blocked(), 0);
+  const std::string name = start_drain("selector { hosts: 'h0' }");
+  wait(2s);
+  EXPECT_NE(record("stopped").owner(), "h0");
+  EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
+}
+
 TEST_F(PolicyTest, AWaitForNoticeIsNoStandstill) {
   add_hosts(2);
   ASSERT_TRUE(create("vm", "notice_ms: 60000", "h0").ok());

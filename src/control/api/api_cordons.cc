@@ -15,8 +15,6 @@ constexpr size_t kMostRemainingCordons = 1000;
 constexpr int kMostHostsNamed = 10;
 // In bytes: a role, a colon and a name.
 constexpr size_t kLongestOwner = 128;
-// Each takes one of the 128 operations that a stock etcd allows in a write.
-constexpr size_t kMostHostsChecked = 16;
 
 // A call that lifts cordons.
 struct Lift {
@@ -103,7 +101,7 @@ absl::Status yield_to_workers(store::Transaction& transaction, const Cordon& cor
 // A cordon that reached the store just ahead of the lift would be neither lifted nor refused.
 void require_no_unseen_cordon(store::Transaction& transaction, const Names& hosts, const Fleet& fleet) {
   transaction.conditions.push_back(fleet.no_new_cordons());
-  if (hosts.size() > kMostHostsChecked) return;
+  if (hosts.size() > kMostHostsBooked) return;
   for (const auto& name : hosts) {
     const Revision booked = std::min(fleet.hosts().at(name).booking.revision, fleet.caught_up());
     transaction.conditions.push_back({.key = keys::kBooking + name, .revision = booked});

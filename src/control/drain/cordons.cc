@@ -102,22 +102,24 @@ absl::Status add_cordon(store::Transaction& transaction, const v1::Cordon& cordo
   return absl::OkStatus();
 }
 
-Drain with_joined_hosts(Drain drain, const Cordon& cordon) {
+Drain with_joined_hosts(Drain drain, const Cordon& cordon, uint64_t now_ms) {
   for (const auto& host : cordon.joined) {
-    if (drain.hosts.insert(host).second) drain.record.add_hosts(host);
+    if (!drain.hosts.insert(host).second) continue;
+    drain.record.add_hosts(host);
+    (*drain.record.mutable_joined_at())[host] = now_ms;
   }
   drain.record.mutable_drain()->set_hosts(drain.hosts.size());
   return drain;
 }
 
-store::Transaction record_joined_hosts(const Cordon& cordon, const Fleet& fleet) {
+store::Transaction record_joined_hosts(const Cordon& cordon, const Fleet& fleet, uint64_t now_ms) {
   store::Transaction transaction{.puts = {{keys::kNewestCordon, cordon.name}}};
   cluster::CordonRecord record = cordon.record;
   record.mutable_hosts()->Add(cordon.joined.begin(), cordon.joined.end());
   swap_in(transaction, keys::kCordon + cordon.name, cordon.revision, record);
   const std::string& name = cordon.stored().drain();
   if (const Drain* drain = fleet.drain(name)) {
-    swap_in(transaction, keys::kDrain + name, drain->revision, with_joined_hosts(*drain, cordon).record);
+    swap_in(transaction, keys::kDrain + name, drain->revision, with_joined_hosts(*drain, cordon, now_ms).record);
   } else if (!name.empty()) {
     // The mirror may have only the first of the two records yet.
     transaction.conditions.push_back({.key = keys::kDrain + name, .revision = 0});

@@ -13,6 +13,7 @@
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/default_deadline.h"
 #include "control/migrations/schedule.h"
+#include "control/migrations/vm_policy.h"
 #include "control/state/keys.h"
 #include "control/status/drain_rules.h"
 #include "migration/ownership/record.h"
@@ -34,6 +35,8 @@ constexpr double kLeastWeight = 0.05;
 constexpr double kOutranked = 0.25;
 // A source that has this much more than a whole number of mean shares left gets another attempt.
 constexpr double kPartOfAShare = 0.3;
+// Past its time limit, a drain waits this long at most for its cancelled migrations, so that its report is final.
+constexpr Duration kTimeToCancel = 3s;
 
 // A limit of 0 is none.
 bool below(size_t count, uint32_t limit) {
@@ -47,6 +50,10 @@ bool is_running(const Drain& drain) {
 
 std::pair<bool, int32_t> rank_of(const Drain& drain) {
   return {drain.stored().overrides().emergency(), drain.stored().priority()};
+}
+
+int32_t urgency_in(const Drain& drain, const Vm& vm) {
+  return urgency_of(vm.record.policy().priority(), drain.stored().overrides());
 }
 
 // A VM is no longer its source's a moment before its migration is recorded as complete. Until then it still counts.
@@ -71,6 +78,18 @@ size_t count_landed_unheard(const Fleet& fleet, const Host& host, const Planner&
 bool counts_as_running(const Migration* migration, const Drain& drain) {
   if (!migration) return true;
   return migration->stored().drain() == drain.name && migration->stored().state() == v1::Migration::RUNNING;
+}
+
+// Negative until then.
+Duration time_past_limit(const Drain& drain, const ClusterClock& clock) {
+  return clock.since(drain.record.created().cluster_ms()) - from_ms(drain.stored().limits().time_limit_ms());
+}
+
+bool must_end_now(const Drain& drain, const Context& context) {
+  if (!drain.record.out_of_time()) return false;
+  const auto is_unfinished = [&](const std::string& name) { return context.fleet.unfinished_migrations().contains(name); };
+  return time_past_limit(drain, context.clock) >= kTimeToCancel ||
+         std::ranges::none_of(context.fleet.migrations_of_drain(drain.name), is_unfinished);
 }
 
 constexpr Revision kNotYetWritten = std::numeric_limits<Revision>::max();
@@ -108,6 +127,7 @@ void Drainer::end_job(const std::string& name) {
   const auto job = jobs_.extract(name);
   if (!job) return;
   due_.erase(name);
+  helpers_.planner.stop_keeping_places(name);
   for (const auto& [host, source] : job.mapped().sources) jobs_by_host_.set(host, name, false);
 }
 
@@ -122,6 +142,9 @@ void Drainer::on_drain(const Drain& drain) {
     job.sources[host].host = &context_.fleet.hosts().at(host);
     jobs_by_host_.set(host, drain.name, true);
   }
+  if (drain.stored().hosts_undrained() > 0) {
+    for (const auto& name : context_.fleet.migrations_of_drain(drain.name)) note_if_dropped(*context_.fleet.migration(name));
+  }
   plan_soon(drain.name);
   weights_due_ |= jobs_.size() <= kMostDrainsWeighedAtOnce || drain.stored().limits().cap_bytes_per_s() != 0;
   tick_.ring_within(kTick);
@@ -129,6 +152,17 @@ void Drainer::on_drain(const Drain& drain) {
 
 void Drainer::on_migration(const Migration& migration) {
   if (const Host* source = context_.fleet.host(migration.stored().source())) reconsider(*source);
+  note_if_dropped(migration);
+  // It may have freed a place under the fleet's limit.
+  if (!due_.empty()) plan_soon();
+}
+
+void Drainer::note_if_dropped(const Migration& migration) {
+  const auto job = jobs_.find(migration.stored().drain());
+  if (job == jobs_.end() || job->second.sources.contains(migration.stored().source())) return;
+  Names& dropped = job->second.dropped;
+  migration.stored().state() == v1::Migration::RUNNING ? void(dropped.insert(migration.name)) : void(dropped.erase(migration.name));
+  plan_soon(job->first);
 }
 
 void Drainer::reconsider(const Host& host) {
@@ -143,8 +177,14 @@ void Drainer::plan_soon() {
 }
 
 void Drainer::plan_soon(const std::string& drain) {
-  due_.insert(drain);
+  make_due(drain);
   plan_soon();
+}
+
+// A drain stores a migration only as it starts it. So until it has been planned, it stands in the line itself.
+void Drainer::make_due(const std::string& drain) {
+  const Job& job = jobs_.at(drain);
+  if (due_.insert(drain).second && job.places_wanted > 0) helpers_.planner.keep_places(drain, job.urgency, job.places_wanted);
 }
 
 void Drainer::tick() {
@@ -152,7 +192,7 @@ void Drainer::tick() {
   tick_.ring_within(kTick);
   for (auto& [name, job] : jobs_) {
     for (auto& [host, source] : job.sources) source.stale |= source.waiting;
-    due_.insert(due_.end(), name);
+    make_due(name);
   }
   redirect_attempts();
   weights_due_ = true;
@@ -178,8 +218,8 @@ std::vector<const Drain*> Drainer::in_order(const Names& names) {
     const Drain* drain = context_.fleet.drain(name);
     drain ? drains.push_back(drain) : end_job(name);
   }
-  std::ranges::stable_sort(drains, std::greater{}, [](const Drain* drain) {
-    return std::pair{is_running(*drain), rank_of(*drain)};
+  std::ranges::stable_sort(drains, std::greater{}, [this](const Drain* drain) {
+    return std::tuple{is_running(*drain), rank_of(*drain), jobs_.at(drain->name).urgency};
   });
   return drains;
 }
@@ -197,6 +237,7 @@ void Drainer::plan() {
   next_plan_ = context_.now();
   for (const Drain* drain : drains) {
     Job& job = jobs_.at(drain->name);
+    helpers_.planner.stop_keeping_places(drain->name);
     next_plan_ += kRestForEachHost * job.sources.size();
     if (drain != drains.front()) next_plan_ += kRestForEachFurtherDrain;
     for (auto& [host, source] : job.sources) {
@@ -210,7 +251,8 @@ void Drainer::plan() {
     if (!is_running(*drain)) continue;
     // Until the watch has brought its cordon, every placement would be refused, and skew those that follow.
     if (context_.fleet.caught_up() < drain->revision) {
-      due_.insert(drain->name);
+      note_places_wanted(jobs_.at(drain->name), *drain, SIZE_MAX);
+      make_due(drain->name);
       plan_.ring_within(kLookAtMirrorEvery);
       continue;
     }
@@ -271,7 +313,7 @@ void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
   if (clearing) source.clearing.insert(clearing->name);
   source.running += clearing != nullptr;
   const bool resting =
-      clearing || standing.retry_at > context_.clock.now_ms() || wait_for_schedule(vm, drain, context_) > 0s;
+      clearing || !can_leave_its_host(vm) || standing.retry_at > context_.clock.now_ms() || wait_for_schedule(vm, drain, context_) > 0s;
   source.waiting |= resting;
   if (!resting) source.queue.push_back(&vm);
 }
@@ -369,8 +411,12 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
   const v1::DrainLimits& limits = drain.stored().limits();
   const auto goes_later = [](const Source* left, const Source* right) { return left->goes_after(*right); };
   std::priority_queue<Source*, std::vector<Source*>, decltype(goes_later)> turns(goes_later);
-  size_t running = 0;
+  size_t running = job.dropped.size();
   std::map<std::string, size_t> running_in_rack;
+  for (const std::string& name : job.dropped) {
+    if (const Migration* migration = context_.fleet.migration(name))
+      ++running_in_rack[context_.fleet.hosts().at(migration->stored().source()).spec().rack()];
+  }
   Bytes all_left;
   size_t senders = 0;
   for (auto& [name, source] : job.sources) {
@@ -379,19 +425,23 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     senders += !source.bytes_left().none();
     if (limits.per_rack() > 0) running_in_rack[source.host->spec().rack()] += source.running;
     // A stale source was changed by a drain with a higher priority, just now.
-    if (source.queue.empty() || !source.host->up() || source.stale) continue;
+    if (source.queue.empty() || source.stale) continue;
     if (!first.empty() && !first.contains(name)) continue;
-    if (!helpers_.reports.awaits_clock_of(*source.host)) turns.push(&source);
+    if (!source.host->up() || !helpers_.reports.awaits_clock_of(*source.host)) turns.push(&source);
   }
 
   const Bytes mean_left = all_left / std::max<size_t>(senders, 1);
+  const auto awaits_place = [&] {
+    return !turns.empty() && !helpers_.planner.has_place_for_drain(urgency_in(drain, *turns.top()->queue.back()));
+  };
   for (size_t tried = 0; !turns.empty() && below(running, limits.parallel()) && helpers_.planner.may_start();) {
+    if (awaits_place()) break;
     if (tried == kStartsInOneTurn) return plan_soon(drain.name);
     Source& source = *turns.top();
     turns.pop();
     size_t& in_rack = running_in_rack[source.host->spec().rack()];
     if (!below(source.running, limits.per_host()) || !below(in_rack, limits.per_rack())) continue;
-    if (!limits.at_once() && !is_called_for(source, drain, mean_left)) continue;
+    if (!limits.at_once() && source.host->up() && !is_called_for(source, drain, mean_left)) continue;
     ++tried;
     if (start_next(source, drain)) {
       ++running;
@@ -399,8 +449,20 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     }
     if (!source.queue.empty()) turns.push(&source);
   }
-  // The end of any drain's migration or write may let this one go on.
-  if (!turns.empty() && !helpers_.planner.may_start()) due_.insert(drain.name);
+  // Unless that limit holds it back, it will want about as many places as it frees.
+  note_places_wanted(job, drain, awaits_place() ? SIZE_MAX : running + 1);
+  // The end of any migration or write may let this one go on.
+  if (awaits_place() || (!turns.empty() && !helpers_.planner.may_start())) make_due(drain.name);
+}
+
+void Drainer::note_places_wanted(Job& job, const Drain& drain, size_t most) {
+  job.urgency = INT32_MIN;
+  job.places_wanted = 0;
+  for (const auto& [name, source] : job.sources) {
+    if (source.queue.empty()) continue;
+    job.urgency = std::max(job.urgency, urgency_in(drain, *source.queue.back()));
+    job.places_wanted = std::min(job.places_wanted + source.queue.size(), most);
+  }
 }
 
 // A destination that is chosen later is chosen better, so an attempt is opened only when one of its two ends is about
@@ -441,7 +503,7 @@ bool Drainer::start_next(Source& source, const Drain& drain) {
   for (const auto& name : jobs_by_host_[source.host->name]) {
     if (name == drain.name) continue;
     jobs_.at(name).sources.at(source.host->name).stale = true;
-    due_.insert(name);
+    make_due(name);
   }
   return true;
 }
@@ -450,7 +512,7 @@ bool Drainer::start_next(Source& source, const Drain& drain) {
 void Drainer::end_if_out_of_time(Job& job, const Drain& drain) {
   const uint64_t limit_ms = drain.stored().limits().time_limit_ms();
   if (limit_ms == 0 || job.finishing || drain.record.out_of_time()) return;
-  if (context_.clock.since(drain.record.created().cluster_ms()) < from_ms(limit_ms)) return;
+  if (time_past_limit(drain, context_.clock) < 0s) return;
   job.finishing = true;
   cluster::DrainRecord record = drain.record;
   record.set_out_of_time(true);
@@ -461,37 +523,46 @@ void Drainer::end_if_out_of_time(Job& job, const Drain& drain) {
   });
 }
 
-void Drainer::finish_if_done(Job& job, const Drain& drain) {
+bool Drainer::has_nothing_to_wait_for(Job& job, const Drain& drain) {
   const Fleet& fleet = context_.fleet;
   const auto busy = [](const auto& entry) { return entry.second.remaining > 0 || entry.second.stale; };
-  if (job.finishing || std::ranges::any_of(job.sources, busy)) return;
-  if (fleet.cordons_with_joined_hosts().contains(drain.name)) return;
+  if (std::ranges::any_of(job.sources, busy)) return false;
+  if (fleet.cordons_with_joined_hosts().contains(drain.name)) return false;
   // After a restore, a host may hold VMs that no record names. Its list is written before it is accounted for.
   // So may one whose fence is about to let in an agent that was refused.
   const Names with_refused_vms = helpers_.reports.hosts_with_refused_vms();
   for (const auto& [host, source] : job.sources) {
-    if (fleet.unaccounted_hosts().contains(host)) return;
-    if (source.host->record.fenced() && with_refused_vms.contains(host)) return;
+    if (fleet.unaccounted_hosts().contains(host)) return false;
+    if (source.host->record.fenced() && with_refused_vms.contains(host)) return false;
     for (const cluster::Copy& copy : unrecorded_on(*source.host, context_)) {
-      if (awaits_owner(*source.host, copy, context_)) return;
+      if (awaits_owner(*source.host, copy, context_)) return false;
     }
   }
   // A VM may have been given to one of its hosts just before the drain began. That calls for no survey by itself.
-  if (fleet.caught_up() < drain.revision) return;
+  if (fleet.caught_up() < drain.revision) return false;
   for (auto& [host, source] : job.sources) survey(source, drain);
-  if (std::ranges::any_of(job.sources, busy)) return plan_soon(drain.name);
+  if (std::ranges::any_of(job.sources, busy)) {
+    plan_soon(drain.name);
+    return false;
+  }
   // A VM that has left is no longer its old host's, a moment before its migration is recorded as complete.
   for (const std::string& host : drain.hosts) {
     for (const std::string& name : fleet.migrations_of_host(host)) {
       const Migration& migration = *fleet.migration(name);
       if (migration.stored().source() == host && !is_finished(migration.stored()) && !migration.record.released_vm())
-        return;
+        return false;
     }
   }
+  return true;
+}
 
+void Drainer::finish_if_done(Job& job, const Drain& drain) {
+  if (job.finishing) return;
+  const bool done = has_nothing_to_wait_for(job, drain);
+  if (!done && !must_end_now(drain, context_)) return;
   job.finishing = true;
   store::Transaction transaction{.conditions = {helpers_.membership.term()}};
-  const cluster::DrainRecord record = helpers_.views.completed(drain);
+  const cluster::DrainRecord record = done ? helpers_.views.completed(drain) : helpers_.views.cut_short(drain);
   swap_in(transaction, keys::kDrain + drain.name, drain.revision, record);
   const std::string summary =
       fmt::format("{} moved, {} blocked", record.drain().vms_moved(), record.drain().vms_blocked());

@@ -90,8 +90,8 @@ void Planner::on_planner_changed() {
     stalled_starts_.forget_all();
     ending_.clear();
     untallied_.clear();
-    waiting_for_limit_.clear();
-    waiting_urgencies_.clear();
+    queued_line_.clear();
+    drain_line_.clear();
     return;
   }
   for (const auto& name : fleet.unfinished_migrations()) on_migration(*fleet.migration(name));
@@ -126,7 +126,7 @@ void Planner::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*re
   stalled_starts_.forget(before.name());
   if (vm) return review_soon(vm->name);
   revisits_.erase(before.name());
-  stop_waiting_for_limit(before.name());
+  queued_line_.leave(before.name());
   if (const auto name = untallied_.extract(before.name())) {
     if (const Migration* migration = context_.fleet.migration(name.mapped())) count_with(nullptr, *migration);
   }
@@ -136,6 +136,7 @@ void Planner::on_migration(const Migration& migration) {
   if (is_finished(migration.stored()) && ending_.erase(migration.name) > 0) count_ending(migration.stored());
   if (migration.record.released_vm() && released_.insert(migration.name).second) released_alarm_.ring_soon();
   review_soon(migration.stored().vm());
+  if (migration.stored().state() != v1::Migration::RUNNING) review_first_in_line();
 }
 
 void Planner::on_drain(const Drain& drain) {
@@ -144,6 +145,9 @@ void Planner::on_drain(const Drain& drain) {
     const v1::Migration& migration = context_.fleet.migration(name)->stored();
     if (!is_finished(migration)) review_soon(migration.vm());
   }
+  // It sets the urgency of every migration from its hosts.
+  if (!drain.stored().overrides().emergency()) return;
+  for (const auto& host : drain.hosts) on_host(context_.fleet.hosts().at(host));
 }
 
 void Planner::review_soon(const std::string& name) {
@@ -175,32 +179,38 @@ void Planner::work() {
   }
 }
 
-bool Planner::is_below_fleet_limit() const {
-  return context_.fleet.running_migrations() + starting_.size() < context_.options.fleet_limit;
+size_t Planner::free_places() const {
+  const size_t limit = context_.options.fleet_limit;
+  return limit - std::min(limit, context_.fleet.running_migrations() + starting_.size());
 }
 
 bool Planner::may_start() const {
-  return writing_.size() < std::min(window_.size(context_.now()), kMostWritesInFlight / 2) && is_below_fleet_limit();
+  return writing_.size() < std::min(window_.size(context_.now()), kMostWritesInFlight / 2) && free_places() > 0;
 }
 
-// The next place under the fleet's limit is kept for a more urgent one.
-bool Planner::is_outranked(const v1::Migration& migration) const {
-  return !waiting_urgencies_.empty() && *waiting_urgencies_.rbegin() > urgency_of(migration);
+// It is last among its equals, so that a single migration need not wait for a whole drain.
+void Planner::keep_places(const std::string& drain, int32_t urgency, size_t places) {
+  drain_line_.enter(drain, {urgency, UINT64_MAX}, places);
+}
+
+void Planner::stop_keeping_places(const std::string& drain) {
+  if (drain_line_.leave(drain)) review_first_in_line();
+}
+
+void Planner::review_first_in_line() {
+  for (const std::string& vm : queued_line_.first(free_places())) review_soon(vm);
 }
 
 bool Planner::may_leave_queue(const Vm& vm, const v1::Migration& migration) {
-  if (is_below_fleet_limit()) return !is_outranked(migration) && source_has_time_for(vm, migration);
-  const bool is_due = wait_for_schedule(vm, context_.fleet.migration(migration.name())->record, context_) == 0s;
-  if (is_due && vm.owner->up()) {
-    waiting_urgencies_.insert(waiting_for_limit_[vm.name] = urgency_of(migration));
+  const cluster::MigrationRecord& record = context_.fleet.migration(migration.name())->record;
+  const LimitLine::Position position{urgency_of(migration, context_.fleet), record.created().order()};
+  if (queued_line_.left_for(position, drain_line_.left_for(position, free_places())) > 0)
+    return source_has_time_for(vm, migration);
+  if (wait_for_schedule(vm, record, context_) == 0s && can_leave_its_host(vm)) {
+    queued_line_.enter(vm.name, position);
     review_after(vm.name, kLookAtLimitEvery);
   }
   return false;
-}
-
-void Planner::stop_waiting_for_limit(const std::string& vm) {
-  if (const auto urgency = waiting_for_limit_.extract(vm))
-    waiting_urgencies_.erase(waiting_urgencies_.find(urgency.mapped()));
 }
 
 // A source serves its attempts by priority and then by deadline, so those that come later are not in the way.
@@ -209,6 +219,7 @@ bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) 
   if (migration::is_down_after_failed_start(vm.record) || migration::is_powered_off(vm.record)) return true;
   const Host& source = *vm.owner;
   const uint64_t due_ms = context_.clock.now_ms() + migration.settings().deadline_ms();
+  const int32_t urgency = urgency_of(migration, context_.fleet);
   Bytes ahead;
   for (const Vm* other : source.vms) {
     const cluster::Attempt& attempt = other->record.attempt();
@@ -216,7 +227,7 @@ bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) 
     if (!other->record.has_attempt()) {
       if (starting_.contains(other->name)) ahead += other->size;
     } else if (std::pair{-attempt.priority(), attempt.started_at() + attempt.settings().deadline_ms()} <=
-               std::pair{-urgency_of(migration), due_ms}) {
+               std::pair{-urgency, due_ms}) {
       ahead += unsent_in_first_round(*other, reports_);
     }
   }
@@ -255,7 +266,7 @@ void Planner::finish_released_migrations() {
 void Planner::review(const Vm& vm, bool redirect) {
   const Fleet& fleet = context_.fleet;
   revisits_.erase(vm.name);
-  stop_waiting_for_limit(vm.name);
+  queued_line_.leave(vm.name);
   count_late_tally(vm);
   const Migration* migration = fleet.migration(vm.record.migration());
   const bool at_rest = vm.record.migration().empty() && vm.record.start_failures().empty() && !vm.record.deleting() &&
@@ -306,12 +317,11 @@ void Planner::advance_in_turn(const Vm& vm, Course& course, bool may_start) {
 }
 
 bool Planner::start(const Vm& vm, const Drain& drain) {
-  if (is_writing(vm.name) || !vm.record.migration().empty() || !vm.owner->up()) return false;
+  if (is_writing(vm.name) || !vm.record.migration().empty() || !can_leave_its_host(vm)) return false;
   if (!context_.is_current(vm.record)) return false;
   const v1::Drain& asked = drain.stored();
   Course course{.vm = vm.record, .migration = new_migration(context_, vm, asked.settings(), asked.overrides())};
   v1::Migration& migration = *course.migration->mutable_migration();
-  if (is_outranked(migration)) return false;
   migration.set_drain(drain.name);
   course.vm.set_migration(migration.name());
   const RecoveryRoom::Turn turn(recovery_room_, vm);

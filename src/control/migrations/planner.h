@@ -7,6 +7,7 @@
 
 #include "control/cluster/membership.h"
 #include "control/migrations/course.h"
+#include "control/migrations/limit_line.h"
 #include "control/migrations/recovery_room.h"
 #include "control/migrations/room_maker.h"
 #include "control/migrations/stalled_starts.h"
@@ -34,6 +35,11 @@ class Planner : public Fleet::Listener {
   void redirect(const Vm& vm);
   // Whether the fleet's limit, and the writes in flight, leave room for another of those.
   bool may_start() const;
+  // Whether that limit leaves a drain a place, after the queued migrations that are more urgent.
+  bool has_place_for_drain(int32_t urgency) const { return queued_line_.left_for({urgency}, free_places()) > 0; }
+  // Less urgent migrations leave these places to the drain, until it has had its turn to take them.
+  void keep_places(const std::string& drain, int32_t urgency, size_t places);
+  void stop_keeping_places(const std::string& drain);
   bool is_writing(const std::string& vm) const { return writing_.contains(vm); }
   // Null unless VMs are leaving a host to make room for that one.
   const Host* host_cleared_for(const std::string& vm) const { return room_maker_.host_cleared_for(vm); }
@@ -66,10 +72,9 @@ class Planner : public Fleet::Listener {
   void review_after(const std::string& vm, Duration delay);
   void work();
   void finish_released_migrations();
-  bool is_below_fleet_limit() const;
-  bool is_outranked(const v1::Migration& migration) const;
+  size_t free_places() const;
+  void review_first_in_line();
   bool may_leave_queue(const Vm& vm, const v1::Migration& migration);
-  void stop_waiting_for_limit(const std::string& vm);
   bool source_has_time_for(const Vm& vm, const v1::Migration& migration) const;
   void review(const Vm& vm, bool redirect = false);
   void advance_in_turn(const Vm& vm, Course& course, bool may_start);
@@ -98,9 +103,9 @@ class Planner : public Fleet::Listener {
   Names writing_;
   std::map<std::string, std::string> starting_;
   Index starting_by_source_;
-  // The urgency of each VM's queued migration that the fleet's limit held back at its last review; and all of those.
-  std::map<std::string, int32_t> waiting_for_limit_;
-  std::multiset<int32_t> waiting_urgencies_;
+  // The VMs whose queued migrations the fleet's limit held back at their last review; and see keep_places().
+  LimitLine queued_line_;
+  LimitLine drain_line_;
   // Migrations that a write of this planner's ends, or may have. Only the mirror is sure to learn whether it did.
   Names ending_;
   // By VM: the completed migration whose source has yet to send its tally.

@@ -141,7 +141,7 @@ void RolloutReconciler::pass() {
 void RolloutReconciler::sweep(size_t most) {
   next_sweep_ = context_.now() + kLongestRest;
   for (const auto& [name, rollout] : context_.fleet.rollouts()) {
-    for (const auto state : {RolloutHost::EMPTYING, RolloutHost::READY, RolloutHost::BLOCKED}) {
+    for (const auto state : {RolloutHost::EMPTYING, RolloutHost::READY, RolloutHost::BLOCKED, RolloutHost::FAILED}) {
       const Names& hosts = rollout.hosts_in[state];
       auto next = hosts.upper_bound(last_swept_[state]);
       for (size_t left = std::min(hosts.size(), state == RolloutHost::BLOCKED ? kSweptAtOnce : most); left > 0;
@@ -159,7 +159,12 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   if (is_emptying && has_unplaced_vms(host)) unplaced_.insert(host.name);
   if (rollout.revision == 0 || writing_.contains(&host)) return;
   if (step.record.state() == RolloutHost::BLOCKED) return unblock_if_mended(rollout, host);
-  if (!is_emptying && step.record.state() != RolloutHost::READY) return;
+  if (!is_emptying && step.record.state() != RolloutHost::READY) {
+    // A report of failure cancels the drain itself, unless a controller of an earlier version took it.
+    store::Transaction cancellation;
+    cancel_drain_of(cancellation, step, context_.fleet, helpers_.views);
+    return cancellation.puts.empty() ? void() : commit(rollout, &host, std::move(cancellation));
+  }
   // Its drain and its cordon may not have arrived yet.
   if (context_.fleet.caught_up() < step.revision) return review_soon(host);
   const Drain* drain = context_.fleet.drain(step.record.drain());
@@ -177,7 +182,7 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   }
   // Once a worker has had it, it may be in any condition, so only a report returns it to service.
   if (!step.record.lease().empty()) return;
-  if (host.record.removed()) return release(rollout, host, std::nullopt);
+  if (!rollout.selects(host)) return release(rollout, host, std::nullopt);
   if (rollout.is_over()) return release(rollout, host, cluster::RolloutStepRecord{});
   if (host.record.fenced()) return block(rollout, host, kFenced, Retry::kByItself);
   const bool emptied = drain->stored().state() == v1::Drain::FINISHED && host.owned == 0;
@@ -249,10 +254,6 @@ std::vector<const Host*> RolloutReconciler::next_candidates(const Rollout& rollo
 
 // Whether it could be emptied if no other host were. If not, this records why.
 bool RolloutReconciler::can_be_tried(const Rollout& rollout, const Host& host) {
-  if (host.record.removed()) {
-    release(rollout, host, std::nullopt);
-    return false;
-  }
   if (!may_be_tried_again(rollout, rollout.step(host.name))) return false;
   if (const Cordon* hold = bare_hold_on(host)) {
     const std::string why = fmt::format(
@@ -268,7 +269,7 @@ bool RolloutReconciler::can_be_tried(const Rollout& rollout, const Host& host) {
   // A cordon would take back the room that a VM has been promised there.
   if (helpers_.placement.holds_room_on(host)) return false;
   if (vm_not_yet_due(host, rollout, context_)) return false;
-  return helpers_.spare_room.percent_without({host.name}) >= rollout.stored().limits().reserve_percent();
+  return helpers_.spare_room.percent_without({host.name}) >= reserve_of(rollout.record, helpers_.percent_for_restarts());
 }
 
 // The hosts that are out bring their room back, so until then a lack of it is only a wait.
@@ -290,7 +291,7 @@ bool RolloutReconciler::has_room_for(const Rollout& rollout, const std::vector<c
       if (vm->record.attempt().destination() == name) landing.insert(vm->name);
     }
   }
-  return helpers_.spare_room.percent_without(hosts) >= rollout.stored().limits().reserve_percent() &&
+  return helpers_.spare_room.percent_without(hosts) >= reserve_of(rollout.record, helpers_.percent_for_restarts()) &&
          helpers_.placement.rehearse(hosts, landing).empty();
 }
 
@@ -299,7 +300,7 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
   // limits were checked, whichever planner sent them and however late they arrived.
   const std::string window = keys::kTopic + "rollout-window";
   store::Transaction transaction{.conditions = {context_.fleet.no_new_decisions(window)}, .puts = {{window, "begun"}}};
-  if (rollout.stored().limits().reserve_percent() > 0) helpers_.spare_room.book_for_hosts(transaction);
+  if (reserve_of(rollout.record, helpers_.percent_for_restarts()) > 0) helpers_.spare_room.book_for_hosts(transaction);
   for (const Host* host : hosts) {
     absl::StatusOr<NewDrain> drain = plan_drain_of(rollout, host->name, context_);
     // There are too many drains for now.
@@ -310,6 +311,8 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
     step.set_state(RolloutHost::EMPTYING);
     step.set_drain(drain->name);
     put_step(transaction, rollout, host->name, step);
+    // It may just have left the selection.
+    transaction.conditions.push_back({.key = keys::kHost + host->name, .revision = host->revision});
   }
   commit(rollout, nullptr, std::move(transaction));
 }

@@ -2,6 +2,7 @@
 // mirror alone, so a new planner carries on where the last one stopped.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "control/cluster/membership.h"
@@ -21,6 +22,7 @@ class RolloutReconciler : public Fleet::Listener {
     const Placement& placement;
     SpareRoom& spare_room;
     RecoveryRoom& recovery_room;
+    std::function<uint32_t()> percent_for_restarts;
   };
 
   RolloutReconciler(Context& context, Helpers helpers);

@@ -90,8 +90,12 @@ cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fle
     if (!migration) continue;
     const v1::Migration& stored = migration->stored();
     if (!is_finished(stored)) record.add_last_migrations(name);
-    if (has_moved(stored) && std::ranges::count(record.hosts(), stored.destination()) == 0)
-      view.set_vms_moved(std::min(view.vms_moved() + 1, view.vms_total()));
+    if (!has_moved(stored) || std::ranges::count(record.hosts(), stored.destination()) > 0) continue;
+    view.set_vms_moved(std::min(view.vms_moved() + 1, view.vms_total()));
+    // It was still on its host when the time limit passed.
+    const auto blocker = std::find_if(view.blockers().begin(), view.blockers().end(), [&](const auto& each) { return each.vm() == stored.vm(); });
+    if (blocker != view.blockers().end()) view.mutable_blockers()->erase(blocker);
+    view.set_vms_blocked(std::min(view.vms_blocked(), view.vms_total() - view.vms_moved()));
   }
   view.set_vms_moving(record.last_migrations_size());
   return record;

@@ -68,6 +68,22 @@ v1::Failure voters_are_away(const Quorum& quorum) {
   return failure;
 }
 
+v1::Failure outlasted_limit(const Vm& vm) {
+  v1::Failure failure;
+  failure.set_reason(v1::REASON_DEADLINE);
+  failure.set_detail("the drain's time limit passed before " + (vm.record.migration().empty() ? "its host had ended it" : "the end of migration " + vm.record.migration()));
+  failure.set_advice(fmt::format("see `baton vm show {}`, and drain again", vm.name));
+  return failure;
+}
+
+// Hosts word the failures, and a drain whose record the store refuses could never end. The counts stay whole.
+void shorten(cluster::DrainRecord& record) {
+  v1::Drain& view = *record.mutable_drain();
+  while (!view.blockers().empty() && Bytes{record.ByteSizeLong()} > kLargestRecord) {
+    view.mutable_blockers()->DeleteSubrange(view.blockers_size() / 2, (view.blockers_size() + 1) / 2);
+  }
+}
+
 // An attempt that was lost leaves all of the VM to send.
 void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::Work& work, DrainForecast& forecast) {
   ++work.moving;
@@ -113,6 +129,11 @@ bool has_landed_on(const Names& hosts, const Migration& migration, const Fleet& 
   return vm && vm->owner->name == stored.destination();
 }
 
+// One that is on its way here will have to leave again.
+bool is_arriving(const Vm& vm, const Host& host, const Drain& drain) {
+  return vm.record.attempt().destination() == host.name && !drain.hosts.contains(vm.owner->name);
+}
+
 // The slowest host sets the time.
 void allow_for(v1::Drain& view, Bytes left, Rate rate) {
   if (!rate.known() || left.none()) return;
@@ -145,10 +166,8 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
   }
   DrainForecast::Work work;
   for (const Vm* vm : host.vms) {
-    // One that is on its way here will have to leave again.
-    const bool arriving = vm->record.attempt().destination() == host.name && !drain.hosts.contains(vm->owner->name);
     // If it comes from a host that was undrained meanwhile, it is in that host's count until it lands.
-    if (arriving && std::ranges::count(drain.record.undrained_migrations(), vm->record.migration()) == 0)
+    if (is_arriving(*vm, host, drain) && std::ranges::count(drain.record.undrained_migrations(), vm->record.migration()) == 0)
       view.set_vms_total(view.vms_total() + 1);
     if (vm->owner != &host) continue;
     if (!host.up()) census.unreachable = &host;
@@ -311,10 +330,7 @@ cluster::DrainRecord Views::last_record(const Drain& drain) const {
   view.clear_seconds_left();
   view.clear_bottleneck();
   view.clear_waiting_for();
-  // Hosts word the failures, and a drain whose record the store refuses could never end. The counts stay whole.
-  while (!view.blockers().empty() && Bytes{record.ByteSizeLong()} > kLargestRecord) {
-    view.mutable_blockers()->DeleteSubrange(view.blockers_size() / 2, (view.blockers_size() + 1) / 2);
-  }
+  shorten(record);
   return record;
 }
 
@@ -325,6 +341,42 @@ cluster::DrainRecord Views::completed(const Drain& drain) const {
   view.set_state(all_moved ? v1::Drain::FINISHED : v1::Drain::INCOMPLETE);
   if (all_moved) view.set_percent_done(100);
   return record;
+}
+
+cluster::DrainRecord Views::cut_short(const Drain& drain) const {
+  cluster::DrainRecord record = last_record(drain);
+  v1::Drain& view = *record.mutable_drain();
+  view.set_state(v1::Drain::INCOMPLETE);
+  // The idle VMs are among the blockers already.
+  for (const std::string& name : drain.hosts) {
+    const Host& host = fleet_.hosts().at(name);
+    for (const Vm* vm : host.vms) {
+      if (vm->owner != &host && !is_arriving(*vm, host, drain)) continue;
+      if (vm->record.deleting()) view.set_vms_total(view.vms_total() + 1);
+      if (vm->record.deleting() || !vm->record.migration().empty()) add_blocker(view, vm->name, host, outlasted_limit(*vm));
+    }
+  }
+  shorten(record);
+  return record;
+}
+
+Duration Views::standstill_of(const Drain& drain) const {
+  uint64_t moved_at = drain.record.created().cluster_ms();
+  for (const auto& name : fleet_.migrations_of_drain(drain.name)) {
+    const Migration& migration = *fleet_.migration(name);
+    if (has_moved(migration.stored())) moved_at = std::max(moved_at, migration.record.finished().cluster_ms());
+  }
+  std::optional<Duration> longest_due;
+  for (const std::string& name : drain.hosts) {
+    for (const Vm* vm : fleet_.hosts().at(name).vms) {
+      if (vm->owner->name != name) continue;
+      const Standing standing = vm->record.migration().empty() ? standing_of(*vm, drain, fleet_, placement_) : Standing{};
+      if (standing.blocked_by && !awaits_room(drain, standing)) continue;
+      longest_due = std::max(longest_due.value_or(0s), time_due(*vm, drain, context_));
+      if (longest_due >= context_.clock.since(moved_at)) return context_.clock.since(moved_at);
+    }
+  }
+  return longest_due.value_or(context_.clock.since(moved_at));
 }
 
 cluster::DrainRecord Views::cancelled(const Drain& drain) const {
@@ -366,26 +418,26 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
 v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const {
   drain.set_vms_total(landing.size());
   drain.set_state(v1::Drain::DRY_RUN);
-  const Feasibility feasibility(drain, hosts, fleet_, reports_);
+  Feasibility feasibility(drain, hosts, context_, reports_);
   const auto for_all = quorum_.is_lost() ? std::optional{voters_are_away(quorum_)} : std::nullopt;
   std::set<const Vm*> judged;
   for (const auto& [vm, failure] : placement_.rehearse(hosts, landing)) {
     judged.insert(vm);
-    if (vm->owner->up()) add_blocker(drain, vm->name, *vm->owner, failure);
+    if (can_leave_its_host(*vm)) add_blocker(drain, vm->name, *vm->owner, failure);
   }
   for (const auto& name : hosts) {
     const Host& host = *fleet_.host(name);
     count_unrecorded_vms(drain, host, context_);
     Bytes bytes;
     for (const Vm* vm : host.vms) {
-      const bool would_start = host.up() && (vm->owner == &host || landing.contains(vm->name));
+      const bool would_start = vm->owner == &host ? can_leave_its_host(*vm) : host.up() && landing.contains(vm->name);
       if (would_start && judged.insert(vm).second) {
         const auto obstacle = for_all ? for_all : feasibility.obstacle_to(*vm, host);
         if (obstacle) add_blocker(drain, vm->name, host, *obstacle);
       }
       if (vm->owner != &host) continue;
       bytes += vm->size;
-      if (!host.up()) add_blocker(drain, vm->name, host, source_is_down(host));
+      if (!can_leave_its_host(*vm)) add_blocker(drain, vm->name, host, source_is_down(host));
     }
     drain.set_vms_total(drain.vms_total() + host.owned);
     allow_for(drain, bytes, lower(reports_.link_rate(name), feasibility.rate_of(host)));
