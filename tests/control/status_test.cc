@@ -210,6 +210,21 @@ TEST_F(StatusTest, ADialThatTheDeadlineCutsShortDoesNotHideWhyTheLastFailed) {
   EXPECT_EQ(migration(name).failure().reason(), v1::REASON_PEER_LOST);
 }
 
+TEST_F(StatusTest, AFailureOfAnEarlierDestinationIsNotPassedOffAsTheLastOnes) {
+  add_destinations(2, 1);
+  add_vm("vm", "a");
+  wait(1s);
+  const std::string name = migrate("vm");
+  const std::string first = migration(name).destination();
+  fail("vm", v1::REASON_NO_CAPACITY, /*retry=*/true);
+  wait(1s);
+  const std::string last = migration(name).destination();
+  ASSERT_NE(last, first);
+  fail("vm", v1::REASON_DEADLINE, /*retry=*/false);
+  wait(1s);
+  EXPECT_THAT(migration(name).failure().detail(), HasSubstr("an earlier attempt, and time ran out as one to " + last));
+}
+
 TEST_F(StatusTest, OnlyAnOfferThatHadTimeForAnAnswerHidesWhyTheLastWasRefused) {
   for (const auto& [waited, reason] : {std::pair{1s, v1::REASON_NO_CAPACITY}, {10s, v1::REASON_DEADLINE}}) {
     const std::string vm = fmt::format("vm{}", waited.count());

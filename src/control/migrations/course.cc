@@ -73,6 +73,7 @@ class Steering {
     if (vm_.has_attempt()) withdraw_if_cordoned();
     if (vm_.has_attempt()) withdraw_if_pools_differ();
     if (vm_.has_attempt() && course_.redirect) redirect();
+    if (vm_.has_attempt()) renew_priority();
     if (vm_.has_attempt()) return brief_attempt(record(), vm_);
     if (record().attempt() != 0 && !record().judged()) judge_ending();
     if (has_arrived()) complete();
@@ -382,6 +383,11 @@ class Steering {
     migration::withdraw_attempt(vm_, std::move(*ending));
   }
 
+  // Once the VM may pause, its turn on the link no longer matters, and a write could only delay the handover.
+  void renew_priority() {
+    if (vm_.attempt().state() == cluster::Attempt::OPEN) vm_.mutable_attempt()->set_priority(urgency_of(migration(), fleet_));
+  }
+
   void redirect() {
     if (vm_.attempt().state() != cluster::Attempt::OPEN) return;
     const std::string why = fmt::format("host {} receives slowly, and another has room", vm_.attempt().destination());
@@ -434,6 +440,10 @@ class Steering {
     } else if (!says_less_than_the_last(ending)) {
       *migration().mutable_failure() = ending.failure();
       migration().mutable_failure()->mutable_advice()->append(advice_on_budget(migration(), vm_.policy()));
+    } else if (!migration().earlier_hosts().empty()) {
+      // What stands may not be about the destination that is shown with it.
+      migration().mutable_failure()->mutable_detail()->append(
+          fmt::format("; that was an earlier attempt, and time ran out as one to {} began", migration().destination()));
     }
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());
     if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
@@ -622,7 +632,7 @@ class Steering {
     attempt.set_destination_address(destination.spec().peer_address());
     attempt.set_only_destination(!has_other_destination(source, destination));
     *attempt.mutable_settings() = migration().settings();
-    attempt.set_priority(urgency_of(migration()));
+    attempt.set_priority(urgency_of(migration(), fleet_));
     attempt.set_started_at(record().started().cluster_ms());
     if (is_timed_by(source)) attempt.set_started_on_source_ms(record().started_on_source_ms());
     attempt.set_clock_generation(context_.clock.generation());

@@ -79,6 +79,12 @@ void Scheduler::add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& s
   insert(std::move(entry));
 }
 
+void Scheduler::set_due(const VmName& vm, Time due) {
+  Entry* entry = find(vm);
+  if (!entry || std::exchange(entry->due, due) == due) return;
+  std::ranges::stable_sort(entries_, {}, [](const auto& each) { return each->due; });
+}
+
 void Scheduler::insert(std::unique_ptr<Entry> entry) {
   const auto place = std::ranges::upper_bound(entries_, entry->due, {}, [](const auto& other) { return other->due; });
   entries_.insert(place, std::move(entry));

@@ -28,6 +28,8 @@ class Scheduler {
   void remove_link(LinkId link);
   // Attempts are served in the order in which they are `due`. Call at `precopying`.
   void add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& spec, LinkId link, Time due);
+  // For a new priority or deadline. It does nothing unless the VM is being sent.
+  void set_due(const VmName& vm, Time due);
   void remove(const VmName& vm);
   // Sets an attempt aside while it has no link; and takes it up on a new one. False on a protocol error.
   void suspend(const VmName& vm);
