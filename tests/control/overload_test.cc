@@ -1,5 +1,6 @@
 // A controller that is behind, and a stream of changes that must not put it there.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "control/state/keys.h"
 #include "tests/control/rig.h"
@@ -143,6 +144,15 @@ TEST_F(OverloadTest, AHostThatACordonsWriterDidNotKnowOfIsSafeOnlyOnceNoPlacemen
   for (const Time limit = queue.now() + 3s; !call(&Api::get_host, named("b"))->safe_to_reboot(); wait(1ms))
     ASSERT_LT(queue.now(), limit);
   EXPECT_FALSE(would_commit(to_b));
+}
+
+// An open bug: see journal/bugs/rack-cordons-starve-placements.md.
+TEST_F(OverloadTest, ACordonOfAHundredHostsStopsNoPlacementToAnother) {
+  for (int i = 0; i < 100; ++i) add_host(fmt::format("h{}", i), {.rack = "large"});
+  const store::Transaction to_b = held_placement("b");
+  call(&Api::cordon_hosts, "selector { racks: 'large' } reason: 'test'").value();
+  const bool commits = would_commit(to_b);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commits), "commits");
 }
 
 }  // namespace
