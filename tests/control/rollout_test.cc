@@ -380,7 +380,8 @@ TEST_F(RolloutTest, WorkThatMayOutlastItsLeaseHoldsItsHostUntilItHasEnded) {
   wait(10s);
   EXPECT_EQ(take().host(), "");
   for (const std::string state : {"DONE", "FAILED", "READY"}) {
-    EXPECT_THAT(call(&Api::report_rollout_host, "rollout: 'r' host: 'h0' state: " + state), Fails(StatusCode::kFailedPrecondition));
+    EXPECT_THAT(call(&Api::report_rollout_host, "rollout: 'r' host: 'h0' state: " + state),
+                Fails(StatusCode::kFailedPrecondition));
   }
   EXPECT_EQ(shown().hosts_stuck(), 1);
   EXPECT_THAT(shown().waiting_for(), HasSubstr("baton rollout release r h0 --force"));
@@ -473,7 +474,8 @@ TEST_F(RolloutTest, ItFollowsTheReserveForRestartsAndItsCommandStillCarriesOn) {
   start("max_hosts: 1");
   call(&Api::set_fencing, "policy { reserve_percent: 80 }").value();
   start("max_hosts: 1");
-  EXPECT_THAT(call(&Api::start_rollout, kAll + "limits { max_hosts: 1 reserve_percent: 5 }"), Fails(StatusCode::kAlreadyExists));
+  EXPECT_THAT(call(&Api::start_rollout, kAll + "limits { max_hosts: 1 reserve_percent: 5 }"),
+              Fails(StatusCode::kAlreadyExists));
   work(20);
   EXPECT_THAT(maintained, SizeIs(1));
   EXPECT_THAT(shown().waiting_for(), HasSubstr("80% must stay free"));

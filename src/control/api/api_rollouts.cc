@@ -260,7 +260,8 @@ absl::StatusOr<store::Transaction> plan_renewal(const Context& context, const v1
   if (absl::Status status = check_lease(step, request.host(), request.lease()); !status.ok()) return status;
   if (!context.clock.is_set()) return clock_is_unset();
   step.record.set_work(std::max(step.record.work(), request.work()));
-  if (request.work() != v1::WORK_HAS_ENDED) step.record.set_renewed_at(std::max(step.record.renewed_at(), context.clock.now_ms()));
+  if (request.work() != v1::WORK_HAS_ENDED)
+    step.record.set_renewed_at(std::max(step.record.renewed_at(), context.clock.now_ms()));
   store::Transaction transaction;
   put_step(transaction, **rollout, request.host(), step.record);
   return transaction;
@@ -270,12 +271,15 @@ absl::Status check_report(const RolloutStep& step, const v1::ReportRolloutHostRe
                           const ClusterClock& clock) {
   if (!request.lease().empty()) return check_lease(step, request.host(), request.lease());
   if (may_outlast_lease(step) && !request.force()) {
-    return refused("{} holds host {} until its command is known to have ended; wait, or make sure of that and add --force",
-                   step.record.worker(), request.host());
+    return refused(
+        "{} holds host {} until its command is known to have ended; wait, or make sure of that and add --force",
+        step.record.worker(), request.host());
   }
   if (const Duration left = lease_left(step, clock); left > 0s && !request.force()) {
-    return refused("{} holds host {}; give its lease, or wait for that to end in {}. If the lease is lost and the work has ended, add --force", step.record.worker(),
-                   request.host(), to_string(left));
+    return refused(
+        "{} holds host {}; give its lease, or wait for that to end in {}. If the lease is lost and the work has ended, "
+        "add --force",
+        step.record.worker(), request.host(), to_string(left));
   }
   if (request.state() == RolloutHost::READY && step.record.lease().empty())
     return refused("host {} has no lease to end", request.host());
@@ -292,7 +296,8 @@ Calls::Write plan_release(const Rollout& rollout, const std::string& host, Conte
   next.set_lease(new_lease(context));
   next.clear_lease_ms();
   next.clear_work();
-  Calls::Write write{.names = {host}, .about = {rollout.name}, .detail = "released", .decides = {step_of(rollout, host)}};
+  Calls::Write write{
+      .names = {host}, .about = {rollout.name}, .detail = "released", .decides = {step_of(rollout, host)}};
   put_step(write.transaction, rollout, host, next);
   return write;
 }
@@ -349,8 +354,7 @@ void Api::start_rollout(const Caller& caller, v1::StartRolloutRequest request, R
     });
   }
   parts_.calls.change(
-      {caller, "StartRollout", request}, std::move(reply),
-      [this, request] { return plan_start(parts_, request); },
+      {caller, "StartRollout", request}, std::move(reply), [this, request] { return plan_start(parts_, request); },
       [this](const auto& names) { return rollout_of_receipt(parts_, names[0]); });
 }
 
@@ -454,7 +458,8 @@ void Api::renew_rollout_lease(const Caller& /*caller*/, v1::RenewRolloutLeaseReq
 
 void Api::report_rollout_host(const Caller& caller, v1::ReportRolloutHostRequest request, Reply<RolloutHost> reply) {
   Checks checks;
-  checks.that(request.state() == RolloutHost::DONE || request.state() == RolloutHost::FAILED || request.state() == RolloutHost::READY,
+  checks.that(request.state() == RolloutHost::DONE || request.state() == RolloutHost::FAILED ||
+                  request.state() == RolloutHost::READY,
               "the state must be DONE, FAILED or READY");
   checks.that(!request.force() || request.lease().empty(), "give a lease or force, not both");
   checks.also(validate_reason(request.reason()));

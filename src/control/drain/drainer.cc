@@ -87,7 +87,9 @@ Duration time_past_limit(const Drain& drain, const ClusterClock& clock) {
 
 bool must_end_now(const Drain& drain, const Context& context) {
   if (!drain.record.out_of_time()) return false;
-  const auto is_unfinished = [&](const std::string& name) { return context.fleet.unfinished_migrations().contains(name); };
+  const auto is_unfinished = [&](const std::string& name) {
+    return context.fleet.unfinished_migrations().contains(name);
+  };
   return time_past_limit(drain, context.clock) >= kTimeToCancel ||
          std::ranges::none_of(context.fleet.migrations_of_drain(drain.name), is_unfinished);
 }
@@ -143,7 +145,8 @@ void Drainer::on_drain(const Drain& drain) {
     jobs_by_host_.set(host, drain.name, true);
   }
   if (drain.stored().hosts_undrained() > 0) {
-    for (const auto& name : context_.fleet.migrations_of_drain(drain.name)) note_if_dropped(*context_.fleet.migration(name));
+    for (const auto& name : context_.fleet.migrations_of_drain(drain.name))
+      note_if_dropped(*context_.fleet.migration(name));
   }
   plan_soon(drain.name);
   weights_due_ |= jobs_.size() <= kMostDrainsWeighedAtOnce || drain.stored().limits().cap_bytes_per_s() != 0;
@@ -161,7 +164,8 @@ void Drainer::note_if_dropped(const Migration& migration) {
   const auto job = jobs_.find(migration.stored().drain());
   if (job == jobs_.end() || job->second.sources.contains(migration.stored().source())) return;
   Names& dropped = job->second.dropped;
-  migration.stored().state() == v1::Migration::RUNNING ? void(dropped.insert(migration.name)) : void(dropped.erase(migration.name));
+  migration.stored().state() == v1::Migration::RUNNING ? void(dropped.insert(migration.name))
+                                                       : void(dropped.erase(migration.name));
   plan_soon(job->first);
 }
 
@@ -184,7 +188,8 @@ void Drainer::plan_soon(const std::string& drain) {
 // A drain stores a migration only as it starts it. So until it has been planned, it stands in the line itself.
 void Drainer::make_due(const std::string& drain) {
   const Job& job = jobs_.at(drain);
-  if (due_.insert(drain).second && job.places_wanted > 0) helpers_.planner.keep_places(drain, job.urgency, job.places_wanted);
+  if (due_.insert(drain).second && job.places_wanted > 0)
+    helpers_.planner.keep_places(drain, job.urgency, job.places_wanted);
 }
 
 void Drainer::tick() {
@@ -312,8 +317,8 @@ void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
   const Host* clearing = helpers_.planner.host_cleared_for(vm.name);
   if (clearing) source.clearing.insert(clearing->name);
   source.running += clearing != nullptr;
-  const bool resting =
-      clearing || !can_leave_its_host(vm) || standing.retry_at > context_.clock.now_ms() || wait_for_schedule(vm, drain, context_) > 0s;
+  const bool resting = clearing || !can_leave_its_host(vm) || standing.retry_at > context_.clock.now_ms() ||
+                       wait_for_schedule(vm, drain, context_) > 0s;
   source.waiting |= resting;
   if (!resting) source.queue.push_back(&vm);
 }

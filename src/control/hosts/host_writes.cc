@@ -140,6 +140,7 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   if (!restored || (holds_nothing && !stands_for_lost_run)) record.set_generation(present.generation());
   record.set_fenced(false);
   record.set_removed(false);
+  date_changes(host ? host->record : cluster::HostRecord{}, record, context_.clock.now_ms());
   record.set_unreachable(false);
   if (!stands_for_lost_run) record.add_instances(hello.instance());
   if (record.instances_size() > kInstancesKept) record.mutable_instances()->erase(record.instances().begin());

@@ -385,7 +385,8 @@ class Steering {
 
   // Once the VM may pause, its turn on the link no longer matters, and a write could only delay the handover.
   void renew_priority() {
-    if (vm_.attempt().state() == cluster::Attempt::OPEN) vm_.mutable_attempt()->set_priority(urgency_of(migration(), fleet_));
+    if (vm_.attempt().state() == cluster::Attempt::OPEN)
+      vm_.mutable_attempt()->set_priority(urgency_of(migration(), fleet_));
   }
 
   void redirect() {

@@ -150,7 +150,8 @@ bool can_leave_its_host(const Vm& vm) {
 }
 
 int32_t urgency_of(const v1::Migration& migration, const Fleet& fleet) {
-  const int32_t own = urgency_under_drains(migration.priority(), migration.overrides(), fleet.vm(migration.vm()), fleet);
+  const int32_t own =
+      urgency_under_drains(migration.priority(), migration.overrides(), fleet.vm(migration.vm()), fleet);
   const Vm* waiting = fleet.vm(migration.makes_room_for());
   if (!waiting) return own;
   // A drain stores no migration of that one until there is room.

@@ -269,7 +269,8 @@ bool RolloutReconciler::can_be_tried(const Rollout& rollout, const Host& host) {
   // A cordon would take back the room that a VM has been promised there.
   if (helpers_.placement.holds_room_on(host)) return false;
   if (vm_not_yet_due(host, rollout, context_)) return false;
-  return helpers_.spare_room.percent_without({host.name}) >= reserve_of(rollout.record, helpers_.percent_for_restarts());
+  return helpers_.spare_room.percent_without({host.name}) >=
+         reserve_of(rollout.record, helpers_.percent_for_restarts());
 }
 
 // The hosts that are out bring their room back, so until then a lack of it is only a wait.

@@ -68,7 +68,8 @@ bool is_slow_to_answer(const RolloutStep& step, const ClusterClock& clock) {
 }
 
 // It also sets `awaits_tenants`.
-std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& view, const Context& context, SpareRoom& spare_room) {
+std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& view, const Context& context,
+                    SpareRoom& spare_room) {
   if (rollout.is_over()) return "";
   if (rollout.record.generation() != context.store.position().generation())
     return "an operator to check which hosts are being maintained, and resume it: the store was restored";

@@ -88,7 +88,9 @@ std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& so
   const Duration copying = limit.rate.known() ? limit.rate.time_for(vm.size) : 0s;
   Duration& used = time_used_[&source];
   if (used + copying >= time_limit_) {
-    return too_late(fmt::format("its host would have sent it after {}, at the {} that {} allows", to_string(used + copying), format_bit_rate(limit.rate), limit.what), "allow a longer limit");
+    return too_late(fmt::format("its host would have sent it after {}, at the {} that {} allows",
+                                to_string(used + copying), format_bit_rate(limit.rate), limit.what),
+                    "allow a longer limit");
   }
   if (const Duration wait = wait_under_new_drain(vm, overrides_, context_); wait + copying >= time_limit_)
     return too_late(describe_wait(vm, wait, context_), "allow a longer limit, or add --emergency");

@@ -71,7 +71,9 @@ v1::Failure voters_are_away(const Quorum& quorum) {
 v1::Failure outlasted_limit(const Vm& vm) {
   v1::Failure failure;
   failure.set_reason(v1::REASON_DEADLINE);
-  failure.set_detail("the drain's time limit passed before " + (vm.record.migration().empty() ? "its host had ended it" : "the end of migration " + vm.record.migration()));
+  failure.set_detail("the drain's time limit passed before " + (vm.record.migration().empty()
+                                                                    ? "its host had ended it"
+                                                                    : "the end of migration " + vm.record.migration()));
   failure.set_advice(fmt::format("see `baton vm show {}`, and drain again", vm.name));
   return failure;
 }
@@ -167,7 +169,8 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
   DrainForecast::Work work;
   for (const Vm* vm : host.vms) {
     // If it comes from a host that was undrained meanwhile, it is in that host's count until it lands.
-    if (is_arriving(*vm, host, drain) && std::ranges::count(drain.record.undrained_migrations(), vm->record.migration()) == 0)
+    if (is_arriving(*vm, host, drain) &&
+        std::ranges::count(drain.record.undrained_migrations(), vm->record.migration()) == 0)
       view.set_vms_total(view.vms_total() + 1);
     if (vm->owner != &host) continue;
     if (!host.up()) census.unreachable = &host;
@@ -353,7 +356,8 @@ cluster::DrainRecord Views::cut_short(const Drain& drain) const {
     for (const Vm* vm : host.vms) {
       if (vm->owner != &host && !is_arriving(*vm, host, drain)) continue;
       if (vm->record.deleting()) view.set_vms_total(view.vms_total() + 1);
-      if (vm->record.deleting() || !vm->record.migration().empty()) add_blocker(view, vm->name, host, outlasted_limit(*vm));
+      if (vm->record.deleting() || !vm->record.migration().empty())
+        add_blocker(view, vm->name, host, outlasted_limit(*vm));
     }
   }
   shorten(record);
@@ -370,7 +374,8 @@ Duration Views::standstill_of(const Drain& drain) const {
   for (const std::string& name : drain.hosts) {
     for (const Vm* vm : fleet_.hosts().at(name).vms) {
       if (vm->owner->name != name) continue;
-      const Standing standing = vm->record.migration().empty() ? standing_of(*vm, drain, fleet_, placement_) : Standing{};
+      const Standing standing =
+          vm->record.migration().empty() ? standing_of(*vm, drain, fleet_, placement_) : Standing{};
       if (standing.blocked_by && !awaits_room(drain, standing)) continue;
       longest_due = std::max(longest_due.value_or(0s), time_due(*vm, drain, context_));
       if (longest_due >= context_.clock.since(moved_at)) return context_.clock.since(moved_at);
