@@ -154,16 +154,16 @@ class Steering {
     revisit_in(kLookForRoomEvery);
   }
 
-  // While every other host is avoided, the VM stays with its owner, whose next failure prompts another look.
+  // While every other host is avoided or full, the VM stays with its owner, which keeps trying.
   void reassign_if_start_failed() {
     if (!migration::is_down_after_failed_start(vm_) || vm_.deleting() || !vm_.migration().empty()) return;
-    // Only its owner's word says that this is the VM, and the real one may be on a host that has yet to report it.
-    if (vm_.adopted().host() == vm_.owner() && may_have_rival_copy(vm_.name(), context_)) {
-      return revisit_in(kLookForHostsEvery);
-    }
+    if (awaits_word_of_copies(vm_, context_)) return revisit_in(kLookForHostsEvery);
     if (const Duration rest = placement_.failures().rest_of(*fleet_.vm(vm_.name())); rest > 0s) return revisit_in(rest);
     const Placement::Choice choice = placement_.choose(wish_to_recover(vm_, context_));
-    if (choice.is_sound()) reassign_to(*choice.host);
+    if (choice.is_sound()) return reassign_to(*choice.host);
+    if (is_fenced(vm_.owner())) return;
+    if (should_run(vm_)) course_.clearing = clearing_to_recover(wish_for_room(vm_, context_, placement_), placement_);
+    revisit_in(kLookForRoomEvery);
   }
 
  private:
@@ -295,31 +295,10 @@ class Steering {
                          "check that host and its network");
   }
 
-  // How long another attempt would take, going by this one. Nothing is known while a device is at its first load.
-  std::optional<Duration> time_for_a_retry() {
-    const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
-    const Rate rate = reports_.link_rate(vm_.owner());
-    const auto is_at_first_load = [](const v1::DeviceProgress& device) {
-      return device.loading_for_us() > 0 && device.load_us() == 0;
-    };
-    if (progress.attempt() != vm_.attempt().number() || progress.total_bytes() == 0 || !rate.known()) return {};
-    if (std::ranges::any_of(progress.devices(), is_at_first_load)) return {};
-    // One that has only waited for its source's link has lost nothing.
-    const Duration spent = progress.tally().sent_bytes() == 0 ? Duration{} : age();
-    return spent + rate.time_for(Bytes{progress.left_bytes()});
-  }
-
-  // If not, the VM had better land on the cordoned host. A drain moves it on from there.
-  bool can_start_again() {
-    const std::optional<Duration> needed = time_for_a_retry();
-    return needed ? deadline() - age() > 2 * *needed : age() < deadline() / 10;
-  }
-
   void withdraw_if_cordoned() {
     const std::string destination = vm_.attempt().destination();
     const Host* host = fleet_.host(destination);
     if (!host || !host->cordoned() || vm_.attempt().unwanted()) return;
-    if (!can_start_again()) return revisit_in(kJustHeard);
     turn_back(migration::destination_cordoned(destination));
   }
 
@@ -418,6 +397,13 @@ class Steering {
            context_.clock.since(record().retry_at()) < std::min(kTimeToAnswerAnOffer, deadline() / 4);
   }
 
+  // The attempt before the one that has just ended.
+  bool was_turned_back_by_a_cordon() {
+    return std::ranges::any_of(migration().earlier_hosts(), [this](const std::string& host) {
+      return migration().failure().detail() == migration::destination_cordoned(host).failure().detail();
+    });
+  }
+
   void judge_ending() {
     const cluster::Ending& ending = vm_.ending();
     record().set_judged(true);
@@ -431,6 +417,10 @@ class Steering {
     } else if (const auto change = change_of_pool(ending.destination()); change && ending.blameless()) {
       // A source takes any unwanted attempt for the work of a cordon.
       *migration().mutable_failure() = change->failure();
+    } else if (reason == v1::REASON_DEADLINE && was_turned_back_by_a_cordon()) {
+      *migration().mutable_failure()->mutable_detail() +=
+          ", and the next attempt was too late: " + ending.failure().detail();
+      migration().mutable_failure()->set_advice("start the migration again");
     } else if (!says_less_than_the_last(ending)) {
       *migration().mutable_failure() = ending.failure();
       migration().mutable_failure()->mutable_advice()->append(advice_on_budget(migration(), vm_.policy()));
@@ -700,7 +690,7 @@ void finish_if_clean(Course& course, Context& context, const Reports& reports, c
 
 bool seeks_a_host(const Vm& vm, const Fleet& fleet, bool if_paused) {
   if (vm.record.deleting()) return false;
-  if (!vm.record.migration().empty() || vm.owner->record.fenced()) return true;
+  if (!vm.record.migration().empty() || needs_another_host(vm)) return true;
   return std::ranges::any_of(vm.owner->cordons, [&](const Cordon* cordon) {
     const Drain* drain = fleet.drain(cordon->stored().drain());
     return drain && (if_paused ? !is_over(drain->stored()) : drain->stored().state() == v1::Drain::RUNNING);

@@ -139,6 +139,18 @@ TEST_F(PromisedRoomTest, RoomIsMadeThoughAnUnreachableHostHasSome) {
   EXPECT_THAT(record("db").owner(), testing::AnyOf("h1", "h2"));
 }
 
+TEST_F(PromisedRoomTest, RoomIsMadeForAVmThatItsHostHasFailedToStart) {
+  fragment_the_room(3);
+  host("h0").boots = false;
+  for (const auto kind : {cluster::Change::RECOVER, cluster::Change::START_FAILED}) {
+    host("h0").change("db", kind);
+    wait(1s);
+  }
+  complete_all();
+  wait(1s);
+  EXPECT_THAT(record("db").owner(), testing::AnyOf("h1", "h2"));
+}
+
 TEST_F(PromisedRoomTest, AnotherControllerGivesAwayNoneOfTheRoomThatIsBeingMade) {
   fragment_the_room(3);
   fence("h0");
