@@ -326,10 +326,11 @@ TEST_F(MigrationTest, ADrainOfItsDestinationWithdrawsAnAttemptThatHasTimeToStart
   EXPECT_EQ(destination(), first == "b" ? "c" : "b");
 }
 
-TEST_F(MigrationTest, OneThatHasNoTimeToStartAgainLandsAndIsMovedOn) {
+TEST_F(MigrationTest, OneThatItsSourceCanNoLongerTurnBackLandsAndIsMovedOn) {
   const std::string name = migrate("vm", "settings { deadline_ms: 10000 }");
   const std::string first = destination();
   wait(3s);
+  arm("vm");
   const std::string emptying = start_drain("selector { hosts: '" + first + "' }");
   wait(500ms);
   ASSERT_EQ(destination(), first);

@@ -90,6 +90,11 @@ absl::StatusOr<Calls::Write> plan_adopt(Context& context, const Reports& reports
   record.set_id((*copy)->vm_id());
   record.set_adoption(context.new_id());
   if (!vm) *record.mutable_spec() = (*copy)->spec();
+  if (!vm && (*copy)->policy().ByteSizeLong() > 0 && validate((*copy)->policy()).ok()) {
+    *record.mutable_policy() = (*copy)->policy();
+    record.mutable_policy()->DiscardUnknownFields();
+    if (record.policy().notice_ms() != 0) record.set_notice_from(context.clock.now_ms());
+  }
   migration::choose_copy(record, context.store.position(), request.host());
   Calls::Write write{.names = {request.name()}, .vm_ids = {record.id()}, .about = {request.host()}};
   const Host& host = *context.fleet.host(request.host());

@@ -401,6 +401,9 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
     const cluster::Copy* stored = find_listed(host, copy.vm(), context_);
     copy.set_in_first_report(!host.accounted_for || (stands && host.unrecorded.cut_short()) ||
                              (stored && stored->in_first_report()));
+    // An agent that has restarted no longer knows it.
+    if (!copy.has_policy() && stored && stored->has_policy() && stored->vm_id() == copy.vm_id())
+      *copy.mutable_policy() = stored->policy();
     copy.set_end(has_order_to_end(host.unrecorded, copy, context_));
     bytes += copy.ByteSizeLong();
     if (bytes > kBytesInOneWrite || record.copies_size() == kMostCopiesStored) {

@@ -171,7 +171,6 @@ class Steering {
     const Vm& vm = *fleet_.vm(vm_.name());
     const Drain* drain = fleet_.drain(migration().drain());
     Wish wish = Wish::to_migrate(vm, fleet_);
-    if (migration::is_down_after_failed_start(vm_)) wish.need = Need::to_recover(vm);
     wish.excluded = hosts_named(vm_);
     wish.last_resort = migration().destination();
     wish.at_once = drain && drain->stored().limits().at_once();

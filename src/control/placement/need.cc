@@ -44,9 +44,11 @@ Need Need::to_recover(const Vm& vm) {
 
 Need Need::to_migrate(const Vm& vm) {
   Need need = to_recover(vm);
+  // It has no state to send.
+  if (migration::is_powered_off(vm.record) || migration::is_down_after_failed_start(vm.record)) return need;
   need.requirements.reusable = vm.owner->spec().protocol() == v1::PROTOCOL_LEGACY &&
                                std::ranges::any_of(vm.record.spec().devices(), &v1::DeviceGroup::can_regrow);
-  if (!hypervisor::is_real_guest(vm.record.spec()) || migration::is_powered_off(vm.record)) return need;
+  if (!hypervisor::is_real_guest(vm.record.spec())) return need;
   for (const std::string& feature : vm.owner->spec().features()) {
     if (feature == qemu::kKvm || feature == qemu::kEmulation) need.requirements.features.insert(feature);
   }
@@ -75,6 +77,7 @@ Wish Wish::to_migrate(const Vm& vm, const Fleet& fleet) {
             .source = vm.owner,
             .excluded = hosts_named(vm.record),
             .rivals = {vm.name, vm.record.policy(), fleet}};
+  wish.avoids_legacy = vm.record.ending().failure().reason() == v1::REASON_LEGACY_REGROWTH;
   for (const std::string& name : fleet.migrations_of_vm(vm.name) | std::views::reverse) {
     const Migration& migration = *fleet.migration(name);
     if (has_moved(migration.stored())) break;

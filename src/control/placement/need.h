@@ -87,6 +87,8 @@ struct Wish {
   // Its source opens all its attempts together, and most will wait.
   bool at_once = false;
   Rivals rivals;
+  // Its last attempt met the legacy protocol's limit, which every legacy host shares.
+  bool avoids_legacy = false;
 
   static Wish to_recover(const Vm& vm, const Fleet& fleet);
   static Wish to_migrate(const Vm& vm, const Fleet& fleet);

@@ -116,6 +116,7 @@ Placement::Candidate Placement::best_of_kind(const Kind& kind, const Search& wis
   best.cost.kept_for_others = best.host && kept_for_others(kind, wish.need);
   best.cost.maintenance = kind.offer->maintenance;
   best.cost.legacy = wish.source && kind.offer->legacy;
+  best.cost.legacy_again = best.cost.legacy && wish.avoids_legacy;
   best.cost.wastes_a_rare_host = !wish.source && has_a_rare_model(kind, wish.need.requirements.models);
   return best;
 }

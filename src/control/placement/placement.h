@@ -163,6 +163,7 @@ class Placement : public Fleet::Listener {
     auto operator<=>(const RackRank&) const = default;
   };
   struct Cost {
+    bool legacy_again = false;
     HostFailures::Doubts doubts;
     bool kept_for_others = false;
     double loss_to_waiting = 0;

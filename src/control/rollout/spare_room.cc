@@ -38,13 +38,13 @@ bool is_draining(const Host& host, const Fleet& fleet) {
 SpareRoom::SpareRoom(Context& context, Placement& placement)
     : context_(context), placement_(placement), booking_{keys::kReserveBooking} {
   context.fleet.add_listener(*this);
-  placement.on_recount = [this](const Host& host) { recount_soon(host); };
+  placement.on_recount = [this](const Host& host) { recount(host); };
 }
 
 void SpareRoom::on_drain(const Drain& drain) {
   if (!counting_) return;
   for (const std::string& name : drain.hosts) {
-    if (const Host* host = context_.fleet.host(name)) recount_soon(*host);
+    if (const Host* host = context_.fleet.host(name)) recount(*host);
   }
 }
 
@@ -64,11 +64,8 @@ void SpareRoom::book_for_hosts(store::Transaction& transaction) const {
   transaction.puts.push_back({booking_.key, "rollout"});
 }
 
-void SpareRoom::recount_soon(const Host& host) {
-  if (counting_) changed_.insert(&host);
-}
-
 void SpareRoom::recount(const Host& host) {
+  if (!counting_) return;
   Share share{.capacity = amounts_of(host.in_service() ? Resources::of(host.spec()) : Resources{}),
               .free = amounts_of(placement_.free_on(host))};
   if (host.in_service() && is_draining(host, context_.fleet)) take_room_for_vms(share.free, host);
@@ -84,7 +81,6 @@ double SpareRoom::percent_without(const Names& hosts, const Resources& also_take
   if (!std::exchange(counting_, true)) {
     for (const auto& [name, host] : fleet.hosts()) recount(host);
   }
-  for (const Host* host : std::exchange(changed_, {})) recount(*host);
   Amounts free = total_.free;
   for (const std::string& name : hosts) {
     const Host& host = fleet.hosts().at(name);

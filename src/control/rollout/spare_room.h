@@ -17,7 +17,7 @@ class SpareRoom : public Fleet::Listener {
   SpareRoom(Context& context, Placement& placement);
 
   // Of the scarcest of the three, once these hosts are cordoned, and their VMs and those of the hosts that are draining
-  // have moved. The first call counts the whole fleet, and later ones only the hosts that have changed.
+  // have moved. The first call counts the whole fleet, and the totals follow each change from then on.
   double percent_without(const Names& hosts, const Resources& also_taken = {});
 
   // For a transaction that was checked against a reserve. It fails if another controller may have used that room.
@@ -36,13 +36,11 @@ class SpareRoom : public Fleet::Listener {
 
   void on_drain(const Drain& drain) override;
   void on_other_record(const std::string& key, const std::string* value, Revision revision) override;
-  void recount_soon(const Host& host);
   void recount(const Host& host);
 
   const Context& context_;
   const Placement& placement_;
   bool counting_ = false;
-  std::set<const Host*, ByName> changed_;
   std::unordered_map<const Host*, Share> shares_;
   Share total_;
   // As in Host.

@@ -58,6 +58,20 @@ TEST_F(HostFailuresTest, ADrainTriesEveryHostBeforeItBlocksAVmForLostPeers) {
   EXPECT_GT(fail_until_offered_to("sound", "db", v1::REASON_PEER_LOST).size(), 100);
 }
 
+TEST_F(HostFailuresTest, ARegrowthAtOneLegacyHostPutsThemAllBehindAHostThatFailedEarlier) {
+  for (const char* name : {"l0", "l1", "l2"}) add_host(name, {.rack = name, .protocol = v1::PROTOCOL_LEGACY});
+  add_vm("db", "a", vm_spec(1_MiB, "a1", /*can_regrow=*/true));
+  ASSERT_EQ(first_choice_for("db"), "b");
+  for (int round = 0; round < 2; ++round) {
+    fail("db", v1::REASON_PEER_LOST, /*retry=*/true);
+    wait(500ms);
+    ASSERT_THAT(destination_of("db"), testing::StartsWith("l"));
+    fail("db", v1::REASON_LEGACY_REGROWTH, /*retry=*/true);
+    wait(500ms);
+    ASSERT_EQ(destination_of("db"), "b");
+  }
+}
+
 TEST_F(HostFailuresTest, AVmLeavesARackInWhichTwoHostsCouldNotBeReached) {
   add_neighbours(30);
   add_destinations(1, 1);

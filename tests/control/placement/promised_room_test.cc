@@ -111,7 +111,7 @@ TEST_F(PromisedRoomTest, NorDoesAnEmergencyDrain) {
 TEST_F(PromisedRoomTest, ARolloutNeitherFillsThatRoomNorCordonsIt) {
   lose_a_host_beside_a_cordoned_spare();
   uncordon("h2");
-  call(&Api::start_rollout, "name: 'r' selector { hosts: ['h1', 'h2'] }").value();
+  call(&Api::start_rollout, "name: 'r' selector { hosts: ['h1', 'h2'] } limits { max_hosts: 1 }").value();
   wait(1s);
   EXPECT_EQ(record("db").owner(), "h2");
 }
