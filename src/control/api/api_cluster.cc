@@ -1,6 +1,7 @@
 // The API's calls on the cluster as a whole, and those by which an operator settles what a restore has left open.
 #include <fmt/ranges.h>
 
+#include "control/api/policies.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/validation.h"
