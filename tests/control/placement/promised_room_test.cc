@@ -111,7 +111,7 @@ TEST_F(PromisedRoomTest, NorDoesAnEmergencyDrain) {
 TEST_F(PromisedRoomTest, ARolloutNeitherFillsThatRoomNorCordonsIt) {
   lose_a_host_beside_a_cordoned_spare();
   uncordon("h2");
-  call(&Api::start_rollout, "name: 'r' selector { hosts: ['h1', 'h2'] }").value();
+  call(&Api::start_rollout, "name: 'r' selector { hosts: ['h1', 'h2'] } limits { max_hosts: 1 }").value();
   wait(1s);
   EXPECT_EQ(record("db").owner(), "h2");
 }
@@ -134,6 +134,18 @@ TEST_F(PromisedRoomTest, RoomIsMadeThoughAnUnreachableHostHasSome) {
   wait(15s);
   fence("h0");
   wait(1s);
+  complete_all();
+  wait(1s);
+  EXPECT_THAT(record("db").owner(), testing::AnyOf("h1", "h2"));
+}
+
+TEST_F(PromisedRoomTest, RoomIsMadeForAVmThatItsHostHasFailedToStart) {
+  fragment_the_room(3);
+  host("h0").boots = false;
+  for (const auto kind : {cluster::Change::RECOVER, cluster::Change::START_FAILED}) {
+    host("h0").change("db", kind);
+    wait(1s);
+  }
   complete_all();
   wait(1s);
   EXPECT_THAT(record("db").owner(), testing::AnyOf("h1", "h2"));
