@@ -82,6 +82,20 @@ TEST_F(PolicyTest, OnlyAnOverrideLoosensABudgetAndItIsAudited) {
   EXPECT_EQ(record("b").attempt().settings().pause_budget_ms(), 300);
 }
 
+TEST_F(PolicyTest, AMigrationGetsItsOwnLimitsBackOnceItsVmsAreClearedOrOverridden) {
+  add_hosts(2);
+  for (const char* vm : {"a", "b"}) {
+    ASSERT_TRUE(create(vm, "pause_budget_ms: 50 max_guest_loss_ms: 60", "h0").ok());
+    migrate(vm, "settings { pause_budget_ms: 200 }");
+  }
+  set("a", "'pause_budget_ms', 'max_guest_loss_ms'", "").value();
+  call(&Api::update_migration, named(record("b").migration()) + "overrides { budget: true }").value();
+  for (const char* vm : {"a", "b"}) {
+    EXPECT_EQ(record(vm).attempt().settings().pause_budget_ms(), 200) << vm;
+    EXPECT_FALSE(record(vm).attempt().settings().has_max_guest_loss_ms()) << vm;
+  }
+}
+
 TEST_F(PolicyTest, ADryRunGoesByTheVmsOwnBudget) {
   add_hosts(2);
   v1::VmSpec slow = vm_spec();

@@ -389,6 +389,7 @@ TEST_F(RolloutTest, WorkThatMayOutlastItsLeaseHoldsItsHostUntilItHasEnded) {
   // The second is a renewal that was held up on its way.
   for (const char* work : {"work: WORK_HAS_ENDED", "work: WORK_MAY_OUTLAST_LEASE"})
     call(&Api::renew_rollout_lease, lease_of(first) + work).value();
+  wait(10s);
   const Taken second = take("lease_ms: 5000");
   ASSERT_EQ(second.host(), "h0");
   call(&Api::renew_rollout_lease, lease_of(second) + "work: WORK_MAY_OUTLAST_LEASE").value();

@@ -19,6 +19,13 @@ v1::Settings within_budget(v1::Settings settings, const v1::VmPolicy& policy, co
 void apply_policy(cluster::MigrationRecord& migration, const v1::VmPolicy& policy) {
   v1::Migration& view = *migration.mutable_migration();
   view.set_priority(migration.asked_priority() + policy.priority());
+  if (migration.has_first_settings() && !migration.retuned()) {
+    const v1::Settings& own = migration.first_settings();
+    v1::Settings& settings = *view.mutable_settings();
+    settings.set_pause_budget_ms(own.pause_budget_ms());
+    own.has_max_guest_loss_ms() ? settings.set_max_guest_loss_ms(own.max_guest_loss_ms())
+                                : settings.clear_max_guest_loss_ms();
+  }
   const v1::Settings strict = within_budget(view.settings(), policy, view.overrides());
   if (strict.pause_budget_ms() == view.settings().pause_budget_ms() &&
       strict.max_guest_loss_ms() == view.settings().max_guest_loss_ms())
