@@ -24,7 +24,6 @@ of `--rollouts` caught it.
 ## What remains
 
 - A VM whose only room is beside its group is blocked. Baton does not move the other VM out of the way.
-- A group that comes together because a host changes its rack, or a copy is adopted, is neither shown nor repaired.
 - On a host that joins a drain or a rollout later, notice counts from that one's start, and so can be short.
 - A rollout's host keeps its place while it waits for a window that closed during its drain.
 - The simulator's trials do not check windows or the order of priorities; only written tests do.

@@ -67,6 +67,14 @@ TEST_F(MigrationTest, AnAttemptToACordonedHostIsGivenUpThoughThereIsNoTimeForAno
   EXPECT_TRUE(record("vm").attempt().unwanted());
 }
 
+TEST_F(MigrationTest, OneToAHostThatHasYetToCleanUpSaysSo) {
+  host("a").releases = false;
+  migrate("vm", "destination: 'b'");
+  complete("vm");
+  const std::string back = migrate("vm", "destination: 'a'");
+  EXPECT_EQ(migration(back).waiting_for(), "waiting for host a to clean up after an earlier attempt");
+}
+
 TEST_F(MigrationTest, OneThatACordonHasCostItsDeadlineNamesTheCordon) {
   const std::string name = migrate("vm", "settings { deadline_ms: 10000 }");
   const std::string first = destination();

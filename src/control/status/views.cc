@@ -6,6 +6,7 @@
 #include "control/bandwidth/bandwidth.h"
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/course.h"
+#include "control/migrations/group_repair.h"
 #include "control/migrations/recovery.h"
 #include "control/migrations/schedule.h"
 #include "control/requests/calls.h"
@@ -26,6 +27,30 @@ std::string wait_to_recover(const Vm& vm, const Context& context, const Placemen
   const Wish wish = wish_to_recover(vm.record, context);
   return fmt::format("waiting for room on another host, since {} is fenced{}", vm.owner->name,
                      placement.choose(wish).host ? "" : ": " + placement.explain(wish).detail());
+}
+
+std::string wait_to_separate(const Vm& vm, const Context& context) {
+  const Vm* rival = rival_beside(vm, context);
+  if (!rival) return "";
+  return fmt::format("waiting to be separated from VM {} of group {}, which is {} too", rival->name,
+                     vm.record.policy().group(),
+                     rival->owner == vm.owner ? "on host " + vm.owner->name : "in rack " + vm.owner->spec().rack());
+}
+
+// No attempt is opened from or to a host that has yet to clean up after another.
+std::string wait_for_cleanup(const Migration& migration, const Vm& vm, const Fleet& fleet, const Placement& placement) {
+  for (const cluster::Leftover& leftover : vm.record.leftovers()) {
+    const Host* host = fleet.host(leftover.host());
+    if (!host || !host->up()) continue;
+    const Wish wish = Wish::to_migrate(vm, fleet);
+    const bool is_only_destination =
+        migration.record.pinned()
+            ? host->name == migration.stored().destination()
+            : !placement.choose(wish).host && placement.consider(*host, wish.need).reason == v1::REASON_NONE;
+    if (host == vm.owner || is_only_destination)
+      return fmt::format("waiting for host {} to clean up after an earlier attempt", host->name);
+  }
+  return "";
 }
 
 // A migration's percentage never falls, so after a lost attempt it is ahead of the work.
@@ -186,6 +211,7 @@ v1::Vm Views::of(const Vm& vm) const {
     if (view.waiting_for().empty()) view.set_waiting_for(reports_.warning_on(vm));
     if (view.waiting_for().empty() && view.state() == v1::Vm::STARTING)
       view.set_waiting_for(fmt::format("waiting for host {} to say that it runs the VM", vm.owner->name));
+    if (view.waiting_for().empty()) view.set_waiting_for(wait_to_separate(vm, context_));
   }
   return view;
 }
@@ -238,6 +264,7 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
   if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) return wait;
   if (vm.record.epoch_run() == 0 || migration.record.restarts()) return "waiting for the VM to boot";
   if (std::string wait = wait_for_rival_copies(vm.record, context_); !wait.empty()) return wait;
+  if (std::string wait = wait_for_cleanup(migration, vm, fleet_, placement_); !wait.empty()) return wait;
   if (std::string wait = migration.record.pinned() ? "" : wait_for_room(vm); !wait.empty()) return wait;
   if (migration.stored().attempts() > 0) return "waiting for its next attempt, and a destination with room";
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {

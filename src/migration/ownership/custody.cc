@@ -45,6 +45,8 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
     checkpoints_deleted_ = false;
   }
   view_ = view;
+  if (view.has_record() && (process_ != Process::kHeld || record().id() == standing_.identity().vm_id()))
+    last_policy_.emplace(record().id(), record().policy());
   if (new_epoch && is_down_after_failed_start(record())) no_start_before_ = now + kTimeToReassign;
   confirmed_ = false;
   const cluster::Attempt& attempt = record().attempt();
@@ -346,6 +348,7 @@ cluster::Copy Custody::copy() const {
   *copy.mutable_forebears() = standing_.identity().forebears();
   copy.set_newest_attempt(description_->newest_attempt());
   *copy.mutable_spec() = description_->spec();
+  if (last_policy_ && last_policy_->first == copy.vm_id()) *copy.mutable_policy() = last_policy_->second;
   if (view_.predates_restore()) *copy.mutable_snapshot() = description_->snapshot();
   return copy;
 }

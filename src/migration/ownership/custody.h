@@ -155,6 +155,8 @@ class Custody {
   // What an unrecorded process says of itself, once it has ended its attempt.
   bool asked_to_describe_ = false;
   std::optional<vm::Description> description_;
+  // From the last record of the process's VM, with that VM's id. It outlasts the record, for an adoption.
+  std::optional<std::pair<uint64_t, v1::VmPolicy>> last_policy_;
   bool checkpoints_deleted_ = false;
   // The newest attempt that the process has been told to renounce; that it has; that it was reinstated after.
   uint64_t renouncing_ = 0;

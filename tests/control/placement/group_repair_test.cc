@@ -39,6 +39,8 @@ class GroupRepairTest : public Rig {
 TEST_F(GroupRepairTest, OneOfThemMovesOnceThereIsRoom) {
   bring_together();
   EXPECT_THAT(call(&Api::list_migrations, "")->migrations(), IsEmpty());
+  EXPECT_THAT(call(&Api::get_vm, named("db-a"))->waiting_for(),
+              testing::HasSubstr("db-b of group db, which is in rack a"));
   add_a_third_rack();
   ASSERT_THAT(open_attempts(), SizeIs(1));
   EXPECT_THAT(migration(migrations_of_both()).separates_from(), testing::StartsWith("db-"));
