@@ -363,6 +363,7 @@ TEST_F(PolicyTest, ANewPriorityOrAnEmergencyDrainReachesAnOpenAttempt) {
   add_hosts(2);
   add_vms(2, "h0");
   migrate("h0-vm0");
+  arm("h0-vm0");
   set("h0-vm0", "'priority'", "priority: 7").value();
   EXPECT_EQ(record("h0-vm0").attempt().priority(), 7);
   const std::string name = start_drain("selector { hosts: 'h0' } overrides { emergency: true }");

@@ -85,8 +85,19 @@ Duration time_past_limit(const Drain& drain, const ClusterClock& clock) {
   return clock.since(drain.record.created().cluster_ms()) - from_ms(drain.stored().limits().time_limit_ms());
 }
 
+// It is on its way there, or may come back.
+bool may_arrive(const Vm& vm, const Host& host) {
+  return vm.record.attempt().destination() == host.name || vm.record.fallback() == host.name ||
+         migration::restart_destination(vm.record) == host.name;
+}
+
 bool must_end_now(const Drain& drain, const Context& context) {
-  if (!drain.record.out_of_time()) return false;
+  if (!drain.record.out_of_time() || context.fleet.cordons_with_joined_hosts().contains(drain.name)) return false;
+  // No VM comes to a host whose drain has run its course. The cordon has already turned back those that it can.
+  for (const std::string& name : drain.hosts) {
+    const Host& host = context.fleet.hosts().at(name);
+    if (std::ranges::any_of(host.vms, [&](const Vm* vm) { return may_arrive(*vm, host); })) return false;
+  }
   const auto is_unfinished = [&](const std::string& name) {
     return context.fleet.unfinished_migrations().contains(name);
   };
@@ -275,10 +286,8 @@ void Drainer::survey(Source& source, const Drain& drain) {
   std::set<Likeness> scouted;
   for (const Vm* vm : host.vms) {
     const cluster::VmRecord& record = vm->record;
-    // One that is on its way here will have to leave again. So will one that comes back.
-    if (record.attempt().destination() == host.name || record.fallback() == host.name ||
-        migration::restart_destination(record) == host.name)
-      ++source.remaining;
+    // It would have to leave again.
+    if (may_arrive(*vm, host)) ++source.remaining;
     // A deleted one runs on until its host has ended it, and then has no owner.
     if (vm->owner == &host && record.deleting()) ++source.remaining;
     if (vm->owner != &host || record.deleting()) continue;

@@ -73,7 +73,7 @@ class Steering {
     if (vm_.has_attempt()) withdraw_if_cordoned();
     if (vm_.has_attempt()) withdraw_if_pools_differ();
     if (vm_.has_attempt() && course_.redirect) redirect();
-    if (vm_.has_attempt()) renew_priority();
+    if (vm_.has_attempt()) vm_.mutable_attempt()->set_priority(urgency_of(migration(), fleet_));
     if (vm_.has_attempt()) return brief_attempt(record(), vm_);
     if (record().attempt() != 0 && !record().judged()) judge_ending();
     if (has_arrived()) complete();
@@ -359,12 +359,6 @@ class Steering {
     if (!ending) return revisit_in(deadline() + kWellPastDeadline - age());
     course_.notes.emplace_back("attempt_withdrawn", ending->failure().detail());
     migration::withdraw_attempt(vm_, std::move(*ending));
-  }
-
-  // Once the VM may pause, its turn on the link no longer matters, and a write could only delay the handover.
-  void renew_priority() {
-    if (vm_.attempt().state() == cluster::Attempt::OPEN)
-      vm_.mutable_attempt()->set_priority(urgency_of(migration(), fleet_));
   }
 
   void redirect() {

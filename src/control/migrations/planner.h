@@ -5,9 +5,9 @@
 #include <deque>
 #include <map>
 
+#include "control/bandwidth/limit_line.h"
 #include "control/cluster/membership.h"
 #include "control/migrations/course.h"
-#include "control/migrations/limit_line.h"
 #include "control/migrations/recovery_room.h"
 #include "control/migrations/room_maker.h"
 #include "control/migrations/stalled_starts.h"

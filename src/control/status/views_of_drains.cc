@@ -354,7 +354,7 @@ cluster::DrainRecord Views::cut_short(const Drain& drain) const {
   for (const std::string& name : drain.hosts) {
     const Host& host = fleet_.hosts().at(name);
     for (const Vm* vm : host.vms) {
-      if (vm->owner != &host && !is_arriving(*vm, host, drain)) continue;
+      if (vm->owner != &host) continue;
       if (vm->record.deleting()) view.set_vms_total(view.vms_total() + 1);
       if (vm->record.deleting() || !vm->record.migration().empty())
         add_blocker(view, vm->name, host, outlasted_limit(*vm));
