@@ -1,6 +1,7 @@
 // The API's calls on the cluster as a whole, and those by which an operator settles what a restore has left open.
 #include <fmt/ranges.h>
 
+#include "control/api/policies.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/validation.h"
@@ -90,6 +91,11 @@ absl::StatusOr<Calls::Write> plan_adopt(Context& context, const Reports& reports
   record.set_id((*copy)->vm_id());
   record.set_adoption(context.new_id());
   if (!vm) *record.mutable_spec() = (*copy)->spec();
+  if (!vm && (*copy)->policy().ByteSizeLong() > 0 && validate((*copy)->policy()).ok()) {
+    *record.mutable_policy() = (*copy)->policy();
+    record.mutable_policy()->DiscardUnknownFields();
+    if (record.policy().notice_ms() != 0) record.set_notice_from(context.clock.now_ms());
+  }
   migration::choose_copy(record, context.store.position(), request.host());
   Calls::Write write{.names = {request.name()}, .vm_ids = {record.id()}, .about = {request.host()}};
   const Host& host = *context.fleet.host(request.host());
