@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "host/agent.h"
+#include "storage/claim_files.h"
 
 namespace baton::host {
 namespace {
@@ -22,6 +23,7 @@ void Agent::complete_hello(cluster::Hello& hello) {
   hello.set_cluster_id(facts_.cluster.value);
   *hello.mutable_seen() = options_.position;
   hello.set_processes(facts_.processes);
+  hello.set_heeds_backed_up(true);
 }
 
 // Returns false, having hung up, if the controller is another cluster's.
@@ -89,6 +91,13 @@ void Agent::sync_position() {
         message.set_synced_revision(revision);
         session_.send(std::move(message));
       });
+}
+
+void Agent::mark_journal(const VmName& name, const journal::Appended& appended) {
+  const auto vm = vms_.find(name);
+  if (vm == vms_.end() || !appended.owner() || appended.may_have_shrunk()) return;
+  const cluster::VmRecord& record = vm->second.custody.record();
+  if (record.epoch() == appended.epoch()) journal_marks_.set(storage::mark_file(name, record), appended.length());
 }
 
 void Agent::start_again() {

@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "baton/claims.pb.h"
+#include "baton/record.pb.h"
 
 namespace baton::storage {
 
@@ -29,6 +30,11 @@ inline std::string end_file(const VmName& vm, const claims::Holder& holder) {
   return fmt::format("{}/ended-{}-{}", claims_folder(vm), holder.host(), holder.token());
 }
 
+// A claims::JournalMark. An operator who accepts an old journal gives the record a new lineage, and so a new mark.
+inline std::string mark_file(const VmName& vm, const cluster::VmRecord& record) {
+  return fmt::format("{}/journal-{}-{}", claims_folder(vm), record.lineage(), record.journal());
+}
+
 inline std::string numbered(const std::string& folder, uint64_t number) {
   return fmt::format("{}/{}", folder, number);
 }
@@ -44,6 +50,10 @@ inline bool is_whole(const claims::Claim& claim) {
 }
 
 inline bool is_whole(const claims::End& /*end*/) {
+  return true;
+}
+
+inline bool is_whole(const claims::JournalMark& /*mark*/) {
   return true;
 }
 

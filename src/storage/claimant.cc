@@ -54,6 +54,10 @@ void Claimant::on_process(Holder process) {
   start_over();
 }
 
+void Claimant::on_journal(const cluster::VmRecord& record, uint64_t length) {
+  unchecked_journal_ = Journal{mark_file(vm_, record), length};
+}
+
 void Claimant::record_end(const claims::End& end) {
   if (announced_) {
     ends_to_write_.push_back({*process_, end});
@@ -65,6 +69,7 @@ void Claimant::record_end(const claims::End& end) {
     exited_.push_back({*process_, end});
   }
   process_.reset();
+  unchecked_journal_.reset();
   announced_ = false;
   start_over();
 }
@@ -240,6 +245,17 @@ void Claimant::read_end(const Holder& holder) {
   registry_.storage().read(end_file(vm_, holder), then(on_end));
 }
 
+void Claimant::read_mark() {
+  const auto on_mark = [this, asked = question_](const Result& result) {
+    if (asked != question_) return;
+    if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
+    claims::JournalMark mark;
+    stale_ = from_text(result.content, mark) && mark.length() > unchecked_journal_->length;
+    if (!stale_) unchecked_journal_.reset();
+  };
+  registry_.storage().read(unchecked_journal_->mark_file, then(on_mark));
+}
+
 const Holder* Claimant::unproven(bool named) const {
   const auto& holders = newest_.holders();
   // Of two that are named, only one can have the grant. A host that writes no claims may have passed it on.
@@ -288,6 +304,7 @@ void Claimant::try_to_claim() {
   }
   if (const Holder* holder = unproven(named)) return prove_ended(*holder);
   if (resumes() && !may_resume()) return;
+  if (unchecked_journal_) return read_mark();
 
   registry_.sign(*process_);
   *unconfirmed_.emplace().add_holders() = *process_;

@@ -43,6 +43,8 @@ class Claimant {
 
   // The host has a process of the VM, or is about to. `process` has the fields that the process remembers.
   void on_process(claims::Holder process);
+  // That process is to start from the record's journal, which holds so many inputs. See journal_marks.h.
+  void on_journal(const cluster::VmRecord& record, uint64_t length);
   // The process will never run the VM again, though it may have yet to exit.
   void record_end(const claims::End& end);
   // The process has exited, or will never be launched. That may be an adopted one that never said what it was.
@@ -63,11 +65,14 @@ class Claimant {
   const claims::Holder* receiver() const { return announced_ ? &*process_ : nullptr; }
   bool is_checking() const { return checking_; }
   bool has_heard_lately(Time now) const;
-  // The copy cannot resume: its successor has ended, and ran the VM or may have.
+  // The copy cannot resume: its successor has ended, and ran the VM or may have. Or it cannot start, since its journal
+  // lacks confirmed writes.
   bool is_stale() const { return stale_; }
   bool has_inquired() const { return need_ == Need::kInquire && is_met(); }
   // Once it has: the process of the newest claim whose guest switched itself off, or null.
   const claims::Holder* powered_off() const;
+  // Likewise, the newest claim's only process or its source.
+  const claims::Holder* last_to_run() const { return newest_.holders().empty() ? nullptr : &newest_.holders(0); }
   // Of a claim or an end that the storage is still to be told.
   bool has_calls_left() const { return unconfirmed_ || !exited_.empty() || !ends_to_write_.empty(); }
   // No later start will have to wait for this host because of a process or an attempt that is over.
@@ -82,6 +87,11 @@ class Claimant {
     claims::Holder process;
     claims::End end;
     bool adopted = false;
+  };
+
+  struct Journal {
+    std::string mark_file;
+    uint64_t length = 0;
   };
 
   bool is_met() const;
@@ -99,6 +109,7 @@ class Claimant {
   void list_own_ends();
   void write_end();
   void read_end(const claims::Holder& holder);
+  void read_mark();
   void try_to_claim();
   const claims::Holder* unproven(bool named) const;
   bool may_resume();
@@ -119,6 +130,7 @@ class Claimant {
   // A source has been told to name the process, and its claim may yet appear.
   bool announced_ = false;
   bool stale_ = false;
+  std::optional<Journal> unchecked_journal_;
   bool checking_ = false;
   // The process may be named by an earlier run's token; and one that was has ended, which the registry has to say.
   bool adopted_;

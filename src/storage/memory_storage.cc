@@ -12,6 +12,14 @@ void MemoryStorage::create(std::string path, std::string content, Done done) {
   schedule(std::move(operation), std::move(done));
 }
 
+void MemoryStorage::overwrite(std::string path, std::string content, Done done) {
+  auto operation = [&files = files_, path = std::move(path), content = std::move(content)] {
+    files[path] = content;
+    return Result{.status = Status::kOk};
+  };
+  schedule(std::move(operation), std::move(done));
+}
+
 void MemoryStorage::read(std::string path, Done done) {
   auto operation = [&files = files_, path = std::move(path)] {
     const auto file = files.find(path);

@@ -1,4 +1,4 @@
-// What an agent needs of the storage that all hosts share: small files that are created once and never change.
+// What an agent needs of the storage that all hosts share: small files, most of which never change.
 #pragma once
 
 #include <cstdint>
@@ -40,6 +40,8 @@ class Storage {
   // Of all who create one path, at most one succeeds. Nobody sees the file until it is whole, and kOk means that it is
   // durable. Missing folders are created.
   virtual void create(std::string path, std::string content, Done done) = 0;
+  // For a file that changes, and always has the same size. It is not synced.
+  virtual void overwrite(std::string path, std::string content, Done done) = 0;
   virtual void read(std::string path, Done done) = 0;
   // For an operator's file, such as an image, which may be large or behind a link. The answer need have no content.
   virtual void look_for(std::string path, Done done) { read(std::move(path), std::move(done)); }

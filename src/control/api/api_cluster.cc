@@ -1,6 +1,8 @@
 // The API's calls on the cluster as a whole, and those by which an operator settles what a restore has left open.
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/validation.h"
@@ -163,6 +165,10 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
 
 absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequest& request) {
   Calls::Write write{.detail = request.earlier_journal() ? "from an earlier journal" : ""};
+  const bool hosts_heed_backup =
+      std::ranges::all_of(parts.context.fleet.hosts() | std::views::values, [](const Host& host) {
+        return !host.in_service() || host.record.heeds_backed_up_run() == host.record.run();
+      });
   for (const std::string& name : Names{request.names().begin(), request.names().end()}) {
     const Vm* vm = parts.context.fleet.vm(name);
     if (!vm) return no_such_vm(name, parts.context);
@@ -170,11 +176,8 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     if (std::ranges::count(request.etags(), etag_of(*vm, parts.context)) == 0) return has_changed("VM", name);
     cluster::VmRecord record = vm->record;
     const cluster::StorePosition& present = parts.context.store.position();
-    if (!parts.context.is_current(record)) {
-      migration::make_current(record, present, parts.context.new_id());
-      // The guest may have been stopped since the start that the backup knows of. Only the storage can say.
-      if (hypervisor::is_real_guest(record.spec())) record.clear_first_epoch();
-    }
+    if (!parts.context.is_current(record))
+      migration::recover_from_backup(record, present, parts.context.new_id(), hosts_heed_backup);
     record.set_timeline(present.timeline());
     record.clear_newly_placed();
     record.set_adoption(parts.context.new_id());

@@ -130,6 +130,7 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   if (record.earlier_runs_size() > kEarlierRunsKept)
     record.mutable_earlier_runs()->erase(record.earlier_runs().begin());
   record.set_run(next_run(record, context_));
+  if (hello.heeds_backed_up()) record.set_heeds_backed_up_run(record.run());
   record.set_run_timeline(present.timeline());
   if (record.fenced() || hello.seen().timeline() == 0) record.set_fresh_run(record.run());
   const bool holds_nothing = hello.has_processes() && hello.processes() == 0;

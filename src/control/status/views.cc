@@ -12,6 +12,7 @@
 #include "control/requests/etags.h"
 #include "control/status/reboot_safety.h"
 #include "hypervisor/backends.h"
+#include "migration/ownership/generations.h"
 #include "migration/ownership/record.h"
 
 namespace baton::control {
@@ -116,6 +117,12 @@ std::string Views::wait_after_restore(const Vm& vm) const {
   if (const absl::Status status = check_all_reported(/*for_a_name=*/false, context_); !status.ok()) {
     return fmt::format("no host has said that it runs the VM, and it may run on one that is away: {}",
                        std::string(status.message()));
+  }
+  if (migration::has_old_journal(vm.record)) {
+    return fmt::format(
+        "the shared storage shows that its journal lacks confirmed writes, so the store has been rolled back. Mount "
+        "the store's right disks; or to start it without those writes, `baton vm recover {}`",
+        vm.name);
   }
   return fmt::format(
       "the store was restored, and no host has said that it runs the VM. It may run on one that is away, "

@@ -31,6 +31,7 @@ struct DiskCall {
     kStorageRead,
     kStorageReadNewest,
     kStorageLookFor,
+    kStorageOverwrite,
   };
 
   Kind kind = kRelease;

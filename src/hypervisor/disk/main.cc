@@ -35,6 +35,10 @@ storage::Result use_storage(const DiskCall& call, std::string_view given) try {
   if (call.kind != DiskCall::kStorageRead || path != storage::kClusterIdFile) folder.require(cluster);
   if (call.kind == DiskCall::kStorageCreate) return {folder.create(path, given) ? kOk : kExists};
   if (call.kind == DiskCall::kStorageLookFor) return {fs::is_regular_file(root / path) ? kOk : kAbsent};
+  if (call.kind == DiskCall::kStorageOverwrite) {
+    folder.overwrite(path, given);
+    return {kOk};
+  }
 
   uint64_t number = 0;
   if (call.kind == DiskCall::kStorageReadNewest) {
@@ -98,6 +102,7 @@ class Server {
       case DiskCall::kStorageRead:
       case DiskCall::kStorageReadNewest:
       case DiskCall::kStorageLookFor:
+      case DiskCall::kStorageOverwrite:
         result = to_bytes(use_storage(call, given));
         return true;
     }

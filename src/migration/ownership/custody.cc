@@ -71,6 +71,8 @@ void Custody::on_reply(Time now, const cluster::ChangeReply& reply) {
   start.set_epoch(record().epoch());
   start.set_first_boot(record().epoch() == record().first_epoch() + 1);
   claim_.on_process(holder(record().epoch(), 0));
+  if (hypervisor::has_journal(record().spec()))
+    claim_.on_journal(record(), reply.journal().empty() ? 0 : reply.journal().rbegin()->to());
 }
 
 void Custody::on_attached(bool listed) {
@@ -161,6 +163,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   if (process_ == Process::kSilent && !trouble_.empty()) {
     no_start_before_ = now + 250ms * (1 << std::min(failed_starts_++, 3U));
     failed_epoch_ = newest_epoch_started_;
+    journal_is_old_ = false;
   }
   if (process_ != Process::kDying) actions.note("process_lost", trouble_);
   lose_attempt(actions);

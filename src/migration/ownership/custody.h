@@ -172,6 +172,7 @@ class Custody {
   uint32_t failed_starts_ = 0;
   // The epoch of the last process that this agent started in vain.
   uint64_t failed_epoch_ = 0;
+  bool journal_is_old_ = false;
   std::string trouble_;
   bool asked_to_shut_down_ = false;
   bool power_is_cut_ = false;

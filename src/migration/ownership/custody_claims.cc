@@ -89,12 +89,24 @@ void Custody::recognize(const vm::Standing& standing) {
 
 // On whichever host it last ran. A stop or a start that the record knows of has raised `first_epoch`.
 bool Custody::has_unrecorded_stop() const {
+  const cluster::BackedUpGuest& backup = record().backed_up();
+  // `vm recover` leaves this at 0, until the guest is stopped or started.
+  const bool is_recovered = record().first_epoch() == 0;
+  const auto is_comparable = [&](const claims::Holder& process) {
+    return std::ranges::count(backup.lineages(), process.lineage()) > 0;
+  };
+  const auto began_since_backup = [&](const claims::Holder& process) {
+    return process.lineage() == record().lineage() || (is_comparable(process) && process.epoch() > backup.epoch());
+  };
   const claims::Holder* last = claim_.powered_off();
-  if (!last || last->vm_id() != record().id()) return false;
+  if (!last || last->vm_id() != record().id()) {
+    last = claim_.last_to_run();
+    return is_recovered && backup.stopped() && !(last && last->vm_id() == record().id() && began_since_backup(*last));
+  }
   const bool is_adopted = record().has_adopted() && last->lineage() == record().adopted().lineage();
   if (last->lineage() == record().lineage() || is_adopted) return last->epoch() > record().first_epoch();
-  // Epochs from before a restore say nothing. `vm recover` leaves this at 0, until the guest is stopped or started.
-  return record().first_epoch() == 0;
+  // A stop counts unless the backup has a start that is known to be later.
+  return is_recovered && (backup.stopped() || !is_comparable(*last) || began_since_backup(*last));
 }
 
 // The storage hears of each step before the store does. So a host that acts on a right record is never refused.

@@ -53,12 +53,14 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
     const bool stands = record().epoch() == next_start_->epoch() && host_.name.is(record().owner()) &&
                         record().lineage() == next_start_->identity().lineage() && !record().deleting();
     const bool is_cut_off = give_back_ == GiveBack::kIfCutOff && claim_.is_cut_off(now, kStartWaitsForStorage);
-    const bool gives_back = stands && (is_cut_off || give_back_ == GiveBack::kAtOnce);
+    const bool gives_back = stands && (is_cut_off || give_back_ == GiveBack::kAtOnce || claim_.is_stale());
     if (stands && !gives_back) return start_once_claimed(actions);
     if (is_cut_off) trouble_ = claim_.obstacle().why();
     if (gives_back) {
       failed_epoch_ = record().epoch();
       failed_starts_ = kStartsBeforeReport;
+      journal_is_old_ = claim_.is_stale();
+      if (journal_is_old_) trouble_ = "its journal lacks confirmed writes, so the store has been rolled back";
     }
     abandon_start();
   }
@@ -117,6 +119,7 @@ Custody::Wish Custody::report_failed_start() const {
   Change report = change(Change::START_FAILED, 0);
   report.set_epoch(failed_epoch_);
   report.set_reason(trouble_);
+  report.set_journal_is_old(journal_is_old_);
   return report;
 }
 

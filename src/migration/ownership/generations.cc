@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "hypervisor/backends.h"
 #include "migration/ending.h"
 #include "migration/ownership/record.h"
 
@@ -10,6 +11,19 @@ namespace baton::migration {
 namespace {
 
 constexpr int kForebearsKept = 8;
+
+cluster::BackedUpGuest describe_guest(const cluster::VmRecord& record) {
+  // The newest claim may be from before an earlier recovery. Epochs count on through those.
+  cluster::BackedUpGuest guest = record.backed_up();
+  if (guest.lineages_size() >= kForebearsKept) guest.mutable_lineages()->erase(guest.lineages().begin());
+  if (record.has_adopted()) guest.add_lineages(record.adopted().lineage());
+  guest.add_lineages(record.lineage());
+  const bool is_stopped = record.power() != cluster::VmRecord::ON;
+  // Otherwise it has learned nothing since that recovery.
+  if (is_stopped || record.first_epoch() != 0 || record.epoch_run() != 0) guest.set_stopped(is_stopped);
+  if (is_stopped || record.first_epoch() != 0) guest.set_epoch(is_stopped ? record.epoch() : record.first_epoch());
+  return guest;
+}
 
 }  // namespace
 
@@ -24,12 +38,29 @@ void make_current(cluster::VmRecord& record, const cluster::StorePosition& prese
   record.set_lineage(lineage);
   record.clear_adopted();
   record.clear_forebears();
+  record.clear_backed_up();
   record.clear_newly_placed();
   record.clear_doubted_after();
   record.clear_missing_in();
   record.clear_chosen_host();
   record.clear_epoch_run();
   record.clear_running_run();
+}
+
+void recover_from_backup(cluster::VmRecord& record, const cluster::StorePosition& present, uint64_t lineage,
+                         bool hosts_heed_backup) {
+  if (has_old_journal(record)) record.clear_start_failures();
+  cluster::BackedUpGuest guest = describe_guest(record);
+  make_current(record, present, lineage);
+  if (!hypervisor::is_real_guest(record.spec())) return;
+  // The guest may have been stopped or started since the backup. Only the storage can say.
+  record.clear_first_epoch();
+  if (guest.stopped()) record.set_power(hosts_heed_backup ? cluster::VmRecord::ON : cluster::VmRecord::OFF);
+  *record.mutable_backed_up() = std::move(guest);
+}
+
+bool has_old_journal(const cluster::VmRecord& record) {
+  return record.generation() == 0 && record.chosen_host().empty() && is_down_after_failed_start(record);
 }
 
 void discard_attempts(cluster::VmRecord& record) {

@@ -13,6 +13,12 @@ namespace baton::migration {
 bool is_current(const cluster::VmRecord& record, const cluster::StorePosition& present);
 // For a new VM, or one that an operator says runs nowhere. Its owner then starts it from its journal.
 void make_current(cluster::VmRecord& record, const cluster::StorePosition& present, uint64_t lineage);
+// An operator's word that the VM of a record which is not current runs nowhere. `hosts_heed_backup`: every host that
+// may be given the VM would leave a guest off that was stopped at the backup, unless it has been started since.
+void recover_from_backup(cluster::VmRecord& record, const cluster::StorePosition& present, uint64_t lineage,
+                         bool hosts_heed_backup);
+// For a VM that is missing: no restore made it so, but a host that found its journal to lack confirmed writes.
+bool has_old_journal(const cluster::VmRecord& record);
 // The record's attempt and leftovers mean nothing in a later generation, in which every host has ended its attempts.
 // Nor does an order to restart, since its epoch may be that of another process.
 void discard_attempts(cluster::VmRecord& record);

@@ -168,6 +168,11 @@ bool start_failed(VmRecord& record, const HostName& host, RunNumber run, const C
   raise_epoch(record, host, RunNumber{});
   if (never_booted) record.set_first_epoch(record.epoch());
   note_start_failure(record, change.reason());
+  if (change.journal_is_old() && hypervisor::has_journal(record.spec())) {
+    // It then waits for an operator, like any VM that runs nowhere after a restore.
+    record.set_missing_in(record.generation());
+    record.clear_generation();
+  }
   return true;
 }
 

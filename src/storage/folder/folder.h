@@ -34,7 +34,7 @@ class Folder {
   // Returns false if the name is taken, perhaps by an earlier try. Either way the file is synced. After a failure the
   // outcome is unknown. It changes the umask for a moment, so no other thread may be creating files.
   bool create(const std::filesystem::path& name, std::string_view bytes) const;
-  // For a host's beat, the one kind of file that changes. It must always have the same size.
+  // For a host's beat or a journal's mark, the only files that change. It must always have the same size.
   void overwrite(const std::filesystem::path& name, std::string_view bytes) const;
 
  private:

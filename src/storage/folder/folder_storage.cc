@@ -113,6 +113,10 @@ void FolderStorage::create(std::string path, std::string content, Done done) {
   call({DiskCall::kStorageCreate}, path, content, std::move(done));
 }
 
+void FolderStorage::overwrite(std::string path, std::string content, Done done) {
+  call({DiskCall::kStorageOverwrite}, path, content, std::move(done));
+}
+
 void FolderStorage::read(std::string path, Done done) {
   call({DiskCall::kStorageRead}, path, "", std::move(done));
 }

@@ -29,6 +29,7 @@ class FolderStorage final : public Storage {
   void set_cluster(ClusterId cluster) { cluster_ = std::move(cluster); }
 
   void create(std::string path, std::string content, Done done) override;
+  void overwrite(std::string path, std::string content, Done done) override;
   void read(std::string path, Done done) override;
   void look_for(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
