@@ -56,6 +56,19 @@ void Agent::on_welcome(const cluster::Welcome& welcome) {
   }
 }
 
+void Agent::read_listed_runs() {
+  if (std::exchange(reading_listed_runs_, true)) return;
+  const auto on_read = [this](const storage::Result& result) {
+    reading_listed_runs_ = false;
+    if (superseded_) return;
+    claims::Runs runs;
+    if (!storage::from_text(result.content, runs)) runs.Clear();
+    session_.on_listed_runs(now(), std::move(runs));
+    settle();
+  };
+  ports_.storage.read_newest(storage::runs_folder(facts_.name.value), 0, lifetime_.guard(on_read));
+}
+
 void Agent::register_on_storage() {
   claims::Runs::Run run;
   run.set_run(facts_.run.value);

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/process_scope.h"
+
 namespace baton::host {
 namespace {
 
@@ -47,6 +49,25 @@ RestartCheck::RestartCheck(Machine& machine, uint32_t lock_id) : machine_(machin
   machine_.lock(here_.lock_id());
 }
 
+bool RestartCheck::needs_listed_runs(const cluster::Challenge& challenge) const {
+  return challenge.has_machine() && challenge.machine().process_scope().empty() &&
+         !machine_.describe().process_scope().empty();
+}
+
+std::string RestartCheck::scope_to_search(const cluster::Challenge& challenge) const {
+  std::string scope = machine_.describe().process_scope();
+  if (!needs_listed_runs(challenge)) return join_scopes(scope, challenge.machine().process_scope());
+  // An agent of version 0.1 lists no run.
+  bool is_up_to_date = false;
+  for (const claims::Runs::Run& run : listed_runs_.open()) {
+    is_up_to_date |= run.run() >= challenge.run();
+    for (const cluster::Machine& machine : run.machines()) {
+      if (machine.boot_id() == here_.boot_id()) scope = join_scopes(scope, machine.process_scope());
+    }
+  }
+  return is_up_to_date ? scope : "";
+}
+
 void RestartCheck::examine(const cluster::Challenge& challenge) {
   // An answer that was sent may yet register this agent, so its lock must stay until the host's record has changed.
   if (answer_.revision() == challenge.revision() && obstacle().empty()) return;
@@ -56,6 +77,7 @@ void RestartCheck::examine(const cluster::Challenge& challenge) {
   here_.set_lock_id(lock_id);
   answer_.set_revision(challenge.revision());
   answer_.set_obstacle(find_obstacle(challenge));
+  listed_runs_.Clear();
   const bool proven = obstacle().empty() && challenge.has_machine() && !challenge.fenced();
   proven_run_ = RunNumber{proven ? challenge.run() : 0};
 }
@@ -66,13 +88,12 @@ bool RestartCheck::has_taken_over(RunNumber run, const cluster::Machine& earlier
   if (hardware == Hardware::kDifferent) return false;
   if (here_.boot_id() != earlier.boot_id()) return hardware == Hardware::kSame;
   if (in_both(here_.lock_files(), earlier.lock_files()).empty()) return false;
-  const bool same_scope =
-      !earlier.process_scope().empty() && machine_.describe().process_scope() == earlier.process_scope();
-  return count_others(earlier.lock_id(), same_scope) == 0;
+  const std::string scope = join_scopes(machine_.describe().process_scope(), earlier.process_scope());
+  return count_others(earlier.lock_id(), scope) == 0;
 }
 
-size_t RestartCheck::count_others(uint32_t lock_id, bool same_scope) const {
-  return same_scope ? machine_.count_other_processes_in_scope(lock_id) : machine_.count_other_processes(lock_id);
+size_t RestartCheck::count_others(uint32_t lock_id, const std::string& scope) const {
+  return scope.empty() ? machine_.count_other_processes(lock_id) : machine_.count_other_processes_in_scope(lock_id, scope);
 }
 
 void RestartCheck::on_welcome() {
@@ -89,9 +110,10 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
   // Adopted VMs hold locks only on the earlier files, and new ones only on ours.
   const Strings common_files = same_kernel ? in_both(here_.lock_files(), earlier.lock_files()) : Strings{};
   if (!common_files.empty()) *here_.mutable_lock_files() = common_files;
-  const bool same_scope = !here_.process_scope().empty() && here_.process_scope() == earlier.process_scope();
+  const std::string own_scope = here_.process_scope();
+  const std::string scope = scope_to_search(challenge);
   const bool had_agents = same_kernel || machine_.describe().lock_id() != 0;
-  if (had_agents && !same_scope) here_.clear_process_scope();
+  if (had_agents) here_.set_process_scope(scope);
 
   // A run that described no machine left nothing to check.
   if (challenge.fenced() || !challenge.has_machine()) {
@@ -124,11 +146,11 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
                        challenge.run())
                  : "its --run-dir holds the VMs of another host. Give it its own, and that host its directory back";
     }
-    std::string obstacle = take_locks(same_scope);
-    if (!obstacle.empty() || same_scope) return obstacle;
-    if (machine_.sees_into_containers()) {
-      // Every lock on the machine has been counted, so the host has no process but this agent and its VMs.
-      if (machine_.vms_are_in_scope()) here_.set_process_scope(machine_.describe().process_scope());
+    std::string obstacle = take_locks(scope);
+    if (!obstacle.empty()) return obstacle;
+    if (!scope.empty() || machine_.sees_into_containers()) {
+      // Every lock that may be the host's has been counted, so it has no process but this agent and its VMs.
+      if (scope != own_scope && machine_.vms_are_in_scope()) here_.set_process_scope(own_scope);
       return {};
     }
     if (!challenge.may_lack_later_run()) return {};
@@ -144,7 +166,7 @@ uint32_t RestartCheck::kept_or_recorded() const {
   return machine_.kept_lock_id() != 0 ? machine_.kept_lock_id() : here_.lock_id();
 }
 
-std::string RestartCheck::take_locks(bool same_scope) {
+std::string RestartCheck::take_locks(const std::string& scope) {
   // A run that the store has lost may have had another id. The agent keeps that of its VMs, and both are searched.
   uint32_t other_id = kept_or_recorded();
   if (machine_.has_vms_of_another_host(here_.lock_id())) {
@@ -153,11 +175,11 @@ std::string RestartCheck::take_locks(bool same_scope) {
   }
   // The first look keeps an agent that is bound to fail from getting in another's way. The second catches one that
   // took its lock at the same time.
-  size_t others = count_others(here_.lock_id(), same_scope) +
+  size_t others = count_others(here_.lock_id(), scope) +
                   (other_id != here_.lock_id() ? machine_.count_other_processes(other_id) : 0);
   if (others == 0) {
     machine_.lock(here_.lock_id());
-    others = count_others(here_.lock_id(), same_scope);
+    others = count_others(here_.lock_id(), scope);
   }
   if (others == 0) return {};
   machine_.unlock();

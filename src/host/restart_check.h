@@ -7,6 +7,7 @@
 //   - the kernel is the same, and nothing else holds the locks that those processes took.
 #pragma once
 
+#include "baton/claims.pb.h"
 #include "host/ports.h"
 
 namespace baton::host {
@@ -16,6 +17,11 @@ class RestartCheck {
   // `lock_id` is used only if this turns out to be the host's first agent.
   RestartCheck(Machine& machine, uint32_t lock_id);
 
+  // Any account can take a lock, so only those of the host's users should count. A store that may have lost a run cannot
+  // say who those are, but the shared storage lists every run that has started a VM.
+  bool needs_listed_runs(const cluster::Challenge& challenge) const;
+  // They count for the next examination only.
+  void on_listed_runs(claims::Runs runs) { listed_runs_ = std::move(runs); }
   // Looks at the machine afresh, unless it has already met this challenge.
   void examine(const cluster::Challenge& challenge);
   // A store that has lost the host's record lets in even an agent that was refused, and so had given up its lock.
@@ -31,13 +37,16 @@ class RestartCheck {
  private:
   std::string find_obstacle(const cluster::Challenge& challenge);
   uint32_t kept_or_recorded() const;
-  std::string take_locks(bool same_scope);
-  size_t count_others(uint32_t lock_id, bool same_scope) const;
+  std::string scope_to_search(const cluster::Challenge& challenge) const;
+  // With an empty scope, every lock counts.
+  std::string take_locks(const std::string& scope);
+  size_t count_others(uint32_t lock_id, const std::string& scope) const;
 
   Machine& machine_;
   // As the host's record is to hold it.
   cluster::Machine here_;
   cluster::ChallengeAnswer answer_;
+  claims::Runs listed_runs_;
   // The run of the latest challenge, if that was met without a fence.
   RunNumber proven_run_;
 };

@@ -13,6 +13,7 @@ constexpr Duration kShortestAnswerDelay = 20ms;
 // A host that has rebooted is refused until its controller gives up the old connection, and its VMs are down meanwhile.
 // Controllers forget a refused agent that has been silent for many times this long.
 constexpr Duration kLongestAnswerDelay = 500ms;
+constexpr Duration kWaitForStorage = 1s;
 // By what they cost a controller.
 constexpr int kHellosInAHandshake = 4;
 
@@ -77,7 +78,12 @@ void Session::on_challenge(Time now, const cluster::Challenge& challenge) {
   answer_delay_ = repeated ? std::clamp(2 * answer_delay_, kShortestAnswerDelay, kLongestAnswerDelay) : Duration{};
   challenge_ = challenge;
   state_ = State::kChallenged;
-  due_ = now + answer_delay_;
+  due_ = now + (!repeated && restart_check_.needs_listed_runs(challenge) ? kWaitForStorage : answer_delay_);
+}
+
+void Session::on_listed_runs(Time now, claims::Runs runs) {
+  restart_check_.on_listed_runs(std::move(runs));
+  if (state_ == State::kChallenged) due_ = std::min(due_, now + answer_delay_);
 }
 
 void Session::keep_pace(uint32_t heartbeat_ms, uint32_t silence_ms) {

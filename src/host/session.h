@@ -23,6 +23,9 @@ class Session {
   // Connects, or hangs up on a silent controller. Call again at the time that it returns.
   Time advance(Time now);
 
+  // A challenge that needs them is answered once they are here, or after a second.
+  void on_listed_runs(Time now, claims::Runs runs);
+
   // For good.
   void hang_up() { streams_.disconnect_both(); }
 

@@ -39,8 +39,8 @@ class LinuxMachine final : public Machine {
     return hypervisor_.locks().count_others_anywhere(lock_id, hypervisor_.vms());
   }
   bool sees_into_containers() const override { return hypervisor_.locks().is_listed(); }
-  size_t count_other_processes_in_scope(uint32_t lock_id) const override {
-    return hypervisor_.locks().count_others_in_scope(lock_id, hypervisor_.vms());
+  size_t count_other_processes_in_scope(uint32_t lock_id, const std::string& scope) const override {
+    return hypervisor_.locks().count_others_in_scope(lock_id, hypervisor_.vms(), scope);
   }
   bool vms_are_in_scope() const override { return hypervisor_.vms_are_in_scope(); }
   bool has_vms_of_another_host(uint32_t lock_id) const override {

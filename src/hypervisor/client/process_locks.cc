@@ -13,6 +13,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/process_scope.h"
 #include "base/system_error.h"
 
 namespace baton::hypervisor {
@@ -98,10 +99,10 @@ std::optional<std::vector<std::string>> lines_after(const std::filesystem::path&
 }
 
 // By its real user, which a program that is set-user-ID does not change.
-bool may_be_of_this_user(const std::filesystem::path& process) {
+bool may_be_of(const std::set<uint32_t>& wanted, const std::filesystem::path& process) {
   const auto users = lines_after(process / "status", "Uid:");
   uid_t real = 0;
-  return !users || (!users->empty() && (!(std::istringstream{users->front()} >> real) || real == ::getuid()));
+  return !users || (!users->empty() && (!(std::istringstream{users->front()} >> real) || wanted.contains(real)));
 }
 
 bool may_hold_lock_on(const std::filesystem::path& process, const std::function<bool(off_t)>& is_wanted) {
@@ -227,9 +228,11 @@ std::string ProcessLocks::scope() {
   return std::to_string(::getuid()) + ' ' + processes + ' ' + users;
 }
 
-size_t ProcessLocks::count_others_in_scope(uint32_t lock_id, const std::vector<VmName>& known) const {
+size_t ProcessLocks::count_others_in_scope(uint32_t lock_id, const std::vector<VmName>& known, const std::string& wider) const {
   const size_t others = count_others(lock_id, known);
   if (others == 0) return 0;
+  std::set<uint32_t> users = users_in_scope(wider);
+  users.insert(::getuid());
   std::set<off_t> known_bytes;
   for (const VmName& vm : known) known_bytes.insert(vm_byte(lock_id, vm));
   const auto is_anothers = [&](off_t byte) {
@@ -242,7 +245,7 @@ size_t ProcessLocks::count_others_in_scope(uint32_t lock_id, const std::vector<V
   for (std::filesystem::directory_iterator each{"/proc", error}; each != end; each.increment(error)) {
     const std::string name = each->path().filename();
     if (name == self || name.find_first_not_of("0123456789") != std::string::npos) continue;
-    if (may_be_of_this_user(each->path()) && may_hold_lock_on(each->path(), is_anothers)) return others;
+    if (may_be_of(users, each->path()) && may_hold_lock_on(each->path(), is_anothers)) return others;
   }
   return error ? others : 0;
 }

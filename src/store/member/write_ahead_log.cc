@@ -177,14 +177,31 @@ bool may_have_lost_its_length(const Tail& tail) {
   return false;
 }
 
+// etcd allocates each segment in advance, so most of it is a hole.
+bool is_blank_from(const fs::path& segment, uint64_t offset) {
+  const Descriptor file{::open(segment.c_str(), O_RDONLY | O_CLOEXEC)};
+  // What is read ahead would no longer count as a hole.
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  std::string block(64 << 10, '\0');
+  for (auto at = static_cast<off_t>(offset); (at = ::lseek(file.get(), at, SEEK_DATA)) >= 0;) {
+    const ssize_t count = ::pread(file.get(), block.data(), block.size(), at);
+    if (count <= 0) return count == 0;
+    if (block.find_first_not_of('\0') != std::string::npos) return false;
+    at += count;
+  }
+  return true;
+}
+
 enum class End { kWholeOrTorn, kGarbled, kCut };
 
 // A power cut leaves a part of the bad frame unwritten, or fills sectors with garbage. So it has gone bad since if a
 // whole frame follows, or if nothing does and it is all there, with no sector of its own that could be the garbage.
+// Zeros that anything follows may be a write that reached the disk out of order, or one that has been wiped since.
 End end_of(const Tail& tail) {
   const std::string written = written_after(tail);
   if (written.empty() && may_have_lost_its_length(tail)) return End::kGarbled;
-  End end = has_whole_record(written, tail) ? End::kGarbled : End::kWholeOrTorn;
+  const bool has_gap = !is_blank_from(tail.segment, tail.offset + written.size());
+  End end = has_gap || has_whole_record(written, tail) ? End::kGarbled : End::kWholeOrTorn;
   FrameHeader header{};
   for (size_t at = 0; at + sizeof header <= written.size(); at += sizeof header) {
     written.copy(reinterpret_cast<char*>(&header), sizeof header, at);

@@ -23,7 +23,7 @@ struct LogSummary {
   uint64_t commit_index = 0;
   // It ends at a record that was written whole and has gone bad, so it may once have been longer.
   bool is_cut = false;
-  // It ends at a bad record that only garbage follows, which may be either that or a write that was torn.
+  // It ends at a bad record that only garbage follows, or at a gap of zeros. That may be damage or a torn write.
   bool is_garbled = false;
 };
 
