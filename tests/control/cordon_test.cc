@@ -37,6 +37,27 @@ class CordonTest : public DrainTest {
   }
 };
 
+TEST_F(CordonTest, ARenamedHostKeepsItsCordonsLabelsAndCap) {
+  const auto machine = [](const std::string& text) { return HostPlan{.machine = parse<cluster::Machine>(text)}; };
+  const std::string old = "selector { hosts: 'old' } ";
+  add_host("old", machine("mac_addresses: 'card' boot_id: 'first' lock_id: 1"));
+  cordon(old);
+  call(&Api::label_hosts, old + "set { key: 'pool' value: 'db' }").value();
+  call(&Api::set_host_bandwidth, old + "bandwidth { cap_bytes_per_s: 20000000 }").value();
+  host("old").go_silent();
+
+  add_host("new", machine("mac_addresses: 'card' boot_id: 'second' lock_id: 2"));
+  const v1::Host renamed = call(&Api::get_host, named("new")).value();
+  EXPECT_TRUE(renamed.cordoned());
+  EXPECT_TRUE(renamed.spec().labels().contains("pool"));
+  EXPECT_EQ(renamed.link().cap_bytes_per_s(), 20000000);
+  add_host("other", machine("mac_addresses: 'another' boot_id: 'third' lock_id: 3"));
+  EXPECT_THAT(cordons_on("other"), IsEmpty());
+
+  call(&Api::uncordon_hosts, "selector { hosts: 'new' }").value();
+  EXPECT_THAT(cordons_on("new"), IsEmpty());
+}
+
 TEST_F(CordonTest, UndrainingLeavesAnotherOperatorsCordonAndDrainAlone) {
   add_destinations(1, 1);
   add_vms(1, "a");

@@ -23,7 +23,8 @@ constexpr char kKept[] = R"(
 // These are about one process, attempt or host, and may be about another than the present one.
 constexpr char kDropped[] = R"(
   attempt { number: 3 } leftovers { host: 'b' } fallback: 'c' start_failures { host: 'a' } missing_in: 1 chosen_host: 'a'
-  newly_placed: true doubted_after: 1 power: OFF restart_epoch: 5 restart_elsewhere: true restart_host: 'd')";
+  newly_placed: true doubted_after: 1 power: OFF restart_epoch: 5 restart_elsewhere: true restart_host: 'd'
+  backed_up { epoch: 1 })";
 // These then come from the copy, its host or the store's present position.
 constexpr char kReplaced[] = R"(
   owner: 'a' epoch: 9 first_epoch: 8 epoch_run: 1 running_run: 1 last_attempt: 3 ending { never_granted: true }
@@ -108,6 +109,16 @@ TEST(Generations, EveryFieldOfTheRecordIsKeptDroppedOrReplaced) {
 TEST(Generations, AnOldEndingDoesNotSayThatALaterAttemptWasNeverGranted) {
   const VmRecord record = following_a_copy(parse<VmRecord>("last_attempt: 3 ending { never_granted: true }"));
   EXPECT_TRUE(may_have_run_elsewhere(record, record.last_attempt()));
+}
+
+TEST(Generations, ARecoveryLeavesAStoppedGuestToItsHostOnlyIfEveryHostWouldLookFirst) {
+  for (const bool hosts_heed_backup : {false, true}) {
+    auto record = parse<VmRecord>("spec { backend: 'qemu' } generation: 1 lineage: 1 power: OFF epoch: 5 first_epoch: 5");
+    for (const uint64_t lineage : {2, 3})
+      recover_from_backup(record, parse<cluster::StorePosition>("generation: 2"), lineage, hosts_heed_backup);
+    EXPECT_EQ(is_powered_off(record), !hosts_heed_backup);
+    EXPECT_EQ(record.backed_up().ShortDebugString(), "lineages: 1 lineages: 2 epoch: 5 stopped: true");
+  }
 }
 
 TEST(Generations, ARecoveryBootsNoGuestThatWasStopped) {

@@ -65,6 +65,7 @@ PuppetHost& Rig::add_host(const std::string& name, const HostPlan& plan) {
   spec.mutable_device_counts()->insert(plan.device_counts.begin(), plan.device_counts.end());
   spec.set_device_slots(plan.device_slots);
   PuppetHost& host = hosts.try_emplace(name, *this, std::move(spec)).first->second;
+  host.machine = plan.machine;
   wait(kSettle);
   return host;
 }

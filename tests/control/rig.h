@@ -22,6 +22,7 @@ struct HostPlan {
   Bytes memory;
   std::map<std::string, uint32_t> device_counts;
   uint32_t device_slots = 0;
+  std::optional<cluster::Machine> machine;
 };
 
 v1::VmSpec vm_spec(Bytes memory = 1_MiB, const std::string& model = "a1", bool can_regrow = false);

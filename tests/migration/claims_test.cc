@@ -63,6 +63,29 @@ TEST(ClaimedHandover, ARestartWaitsUntilTheEndOfTheProcessCanBeWritten) {
   EXPECT_THAT(storage_returns(host), ElementsAre("kill"));
 }
 
+TEST(ClaimedHandover, NoVmStartsFromAJournalThatIsShorterThanItsMark) {
+  for (const uint64_t confirmed : {0, 1}) {
+    Script host{"a"};
+    storage::JournalMarks marks{host.storage().registry().storage()};
+    marks.set("vms/vm/journal-0-0", confirmed);
+    EXPECT_THAT(host.record_is("owner: 'a' epoch: 5"), ElementsAre("store RECOVER"));
+    EXPECT_EQ(host.recovered(5).at(0), confirmed == 0 ? "launch" : "store START_FAILED");
+  }
+}
+
+TEST(ClaimedHandover, AJournalsLatestMarkIsWrittenOnceTheStorageReturns) {
+  Script host{"a"};
+  storage::JournalMarks marks{host.storage().registry().storage()};
+  host.storage().failing = true;
+  marks.set("mark", 1);
+  marks.set("mark", 2);
+  host.wait(1s);
+  host.storage().failing = false;
+  marks.write_next();
+  host.wait(1s);
+  EXPECT_THAT(host.files()["mark"], HasSubstr("length: 2"));
+}
+
 TEST(ClaimedHandover, AnAdoptedVmWithNoClaimGetsOneBeforeItConfirmsAWrite) {
   Script host{"a", /*adopted=*/true};
   host.storage().hung = true;

@@ -204,6 +204,24 @@ TEST(SwitchedOffGuest, IsEndedOnlyOnceTheStorageSaysSo) {
   EXPECT_THAT(host.files()["vms/vm/ended-a-6"], HasSubstr("powered_off"));
 }
 
+TEST(RecoveredGuest, BootsUnlessTheLastThingThatHappenedWasAStop) {
+  // Its last process had epoch 5, in lineage 0.
+  const auto boots = [](const std::string& end, const std::string& backed_up) {
+    GuestsHost host{"a"};
+    host.files()["vms/vm/1"] = kSource;
+    host.files()["vms/vm/ended-a-6"] = end;
+    return host.record_is("owner: 'a' epoch: 4 lineage: 9 backed_up { " + backed_up + " }").at(0) == "store RECOVER";
+  };
+  EXPECT_TRUE(boots("powered_off: true", "lineages: 0 epoch: 6"));
+  EXPECT_FALSE(boots("powered_off: true", "lineages: 0 epoch: 4"));
+  EXPECT_FALSE(boots("powered_off: true", "lineages: 8 epoch: 6"));
+  EXPECT_FALSE(boots("powered_off: true", "lineages: 0 epoch: 6 stopped: true"));
+  EXPECT_FALSE(boots("powered_off: true", "lineages: 0 epoch: 4 stopped: true"));
+  EXPECT_TRUE(boots("", "lineages: 0 epoch: 4 stopped: true"));
+  EXPECT_FALSE(boots("", "lineages: 0 epoch: 5 stopped: true"));
+  EXPECT_FALSE(boots("", "lineages: 8 epoch: 4 stopped: true"));
+}
+
 TEST(SwitchedOffGuest, BootsAgainOnlyIfItWasStartedSince) {
   const auto on_record = [](const std::string& fields) {
     GuestsHost host{"a"};

@@ -72,6 +72,19 @@ def test_a_recovery_boots_the_guest_that_died_and_not_those_that_were_stopped(cl
     assert since.qemu_pids() and died.qemu_pids()
 
 
+def test_a_recovery_boots_a_guest_that_was_started_since_the_backup(cluster):
+    stopped_guest(cluster, "db")
+    cluster.run("cluster", "backup", cluster.dir / "backup")
+    cluster.run("vm", "start", "db")
+    cluster.crash("host-0")
+    restore(cluster, cluster.dir / "backup")
+    cluster.start_only("host-0")
+    cluster.await_state("vm", "db", "MISSING")
+
+    cluster.run("vm", "recover", "db", "--timeout", "2m")
+    assert cluster.await_state("vm", "db", "RUNNING", "STOPPED")["state"] == "RUNNING"
+
+
 def test_a_host_with_a_running_guest_and_a_stopped_one_is_renamed_without_a_fence(cluster):
     archive = stopped_guest(cluster, "archive")
     guest = Guest(cluster, "db")

@@ -352,6 +352,24 @@ TEST_F(ReplayTest, ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot) {
   EXPECT_TRUE(summary_of(std::string{log}.replace(sector, 512, 512, 'g')).is_cut);
 }
 
+TEST_F(ReplayTest, SectorsOfZerosThatRecordsFollowDoNotPassForTheLogsEnd) {
+  commit({.puts = {{"wiped", std::string(9000, 'v')}}});
+  commit(create("last"));
+  cluster_.kill_all();
+  const std::filesystem::path live = cluster_.disk(0) / "live";
+  EXPECT_FALSE(member::summarize_log(live).is_garbled);
+  const std::filesystem::path segment = live / "member/wal/0000000000000000-0000000000000000.wal";
+  std::filesystem::resize_file(segment, 32768);
+  const std::string log = security::read_file(segment);
+  for (const size_t size : {512, 4096}) {
+    for (size_t at = 0; at + size <= log.rfind("last"); at += size) {
+      security::replace_file(segment, std::string{log}.replace(at, size, size, '\0'), security::kPrivate);
+      const member::LogSummary summary = member::summarize_log(live);
+      EXPECT_TRUE(summary.is_garbled || summary.is_cut) << size << " bytes at " << at;
+    }
+  }
+}
+
 TEST_F(ReplayTest, ALastRecordThatIsBadMayHaveBeenTornOnlyIfItFillsASector) {
   commit(create("small"));
   commit({.puts = {{"large", std::string(1500, 'v')}}});

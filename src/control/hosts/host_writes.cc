@@ -2,6 +2,7 @@
 #include "control/hosts/host_writes.h"
 
 #include "control/hosts/labels.h"
+#include "control/hosts/renaming.h"
 #include "control/hosts/unrecorded.h"
 #include "control/requests/agent_version.h"
 #include "control/state/keys.h"
@@ -110,7 +111,7 @@ cluster::ControllerMessage superseded(bool fenced) {
   return message;
 }
 
-void HostWrites::register_run(const cluster::Hello& hello, std::function<void()> done) {
+void HostWrites::register_run(const cluster::Hello& hello, const Host* former, std::function<void()> done) {
   const std::string& name = hello.spec().name();
   const Host* host = context_.fleet.host(name);
   if (auto withdrawal = host ? withdrawal_of_ignored_restarts(*host) : store::Transaction{}; !withdrawal.puts.empty()) {
@@ -148,6 +149,7 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   store::Transaction transaction{.conditions = {context_.store.in_this_timeline()},
                                  .puts = {{keys::kRun + name, std::to_string(record.run())}},
                                  .reads = {{keys::kHost + name}}};
+  if (former) inherit_settings(*former, record, transaction, context_);
   swap_in(transaction, keys::kHost + name, host ? host->revision : 0, record);
   context_.commit(std::move(transaction), [done = std::move(done)](const store::Outcome&) { done(); });
 }

@@ -24,7 +24,8 @@ class HostWrites {
   HostWrites(Context& context, NextOwner next_owner) : context_(context), next_owner_(std::move(next_owner)) {}
 
   // Registers the run after the one in the mirror. `done` learns the result from the mirror too.
-  void register_run(const cluster::Hello& hello, std::function<void()> done);
+  // `former` is the host that has been renamed to this one, or null.
+  void register_run(const cluster::Hello& hello, const Host* former, std::function<void()> done);
   void change(Author author, cluster::ChangeRequest request, Done done);
   void append(Author author, const cluster::AppendRequest& request, Done done);
 

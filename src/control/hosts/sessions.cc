@@ -232,7 +232,8 @@ void Sessions::admit(Session& session, bool may_register) {
   if (hello.run() == 0 && std::ranges::count(instances, hello.instance()) == 0) {
     if (!may_register || evidence_bytes(hello) > kLargestEvidence) return close(session);
     if (host && !may_replace(session, *host)) return;
-    return writes_.register_run(hello, [this, id = session.id] { admit_when_fresh(id, false); });
+    const Host* former = !host || host->record.removed() ? listener_.latest_name_of(hello.machine()) : nullptr;
+    return writes_.register_run(hello, former, [this, id = session.id] { admit_when_fresh(id, false); });
   }
   // Not by the run's number, which a restored store gives out again.
   const bool latest = !instances.empty() && *instances.rbegin() == hello.instance();

@@ -44,6 +44,8 @@ class Sessions : public Fleet::Listener {
     virtual void on_storage_probed(const Host& host, const cluster::StorageProbe& answer) = 0;
     // As HostWrites::NextOwner.
     virtual const Host* next_owner(const cluster::VmRecord& record) const = 0;
+    // As in Machines.
+    virtual const Host* latest_name_of(const cluster::Machine& machine) const = 0;
     // As in rollout/holds.h.
     virtual std::string rollout_hold(const Host& host) const = 0;
     virtual bool restore_hold_from(const cluster::Hello& hello) = 0;

@@ -23,8 +23,10 @@ bool can_be_told_apart(const cluster::Machine& one, const cluster::Machine& othe
 }  // namespace
 
 Machines::Marks Machines::marks_of(const Host& host) {
-  if (host.record.removed()) return {};
-  const cluster::Machine& machine = host.record.machine();
+  return host.record.removed() ? Marks{} : marks_of(host.record.machine());
+}
+
+Machines::Marks Machines::marks_of(const cluster::Machine& machine) {
   return {.uuid = hash_of(machine.firmware_uuid()),
           .first_card = machine.mac_addresses().empty() ? 0 : hash_of(machine.mac_addresses(0)),
           .locks = machine.lock_id() == 0 ? 0 : hash_of(fmt::format("{} {}", machine.boot_id(), machine.lock_id()))};
@@ -66,6 +68,22 @@ const Host* Machines::later_name_of(const Host& host) const {
       if (is_later && other->in_service() && !can_be_told_apart(host.record.machine(), other->record.machine()))
         return other;
     }
+  }
+  return nullptr;
+}
+
+const Host* Machines::latest_name_of(const cluster::Machine& machine) const {
+  const Marks marks = marks_of(machine);
+  for (const size_t mark : {marks.locks, marks.first_card, hosts_with(marks.uuid).size() == 1 ? marks.uuid : 0}) {
+    const Host* latest = nullptr;
+    for (const Host* host : hosts_with(mark)) {
+      const cluster::Machine& known = host->record.machine();
+      if (can_be_told_apart(machine, known)) continue;
+      if (latest && can_be_told_apart(latest->record.machine(), known)) return nullptr;
+      const auto heard = [](const Host* each) { return std::pair{each->up(), each->record.reachability_changed_at()}; };
+      if (!latest || heard(host) > heard(latest)) latest = host;
+    }
+    if (latest) return latest;
   }
   return nullptr;
 }

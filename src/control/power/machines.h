@@ -15,6 +15,8 @@ class Machines {
   bool has_own_uuid(const Host& host) const;
   // The host as which the machine of this silent one has been heard since, as after a rename. Usually null.
   const Host* later_name_of(const Host& host) const;
+  // The host as which that machine was last known. Null if there is none, or it could be any of several machines.
+  const Host* latest_name_of(const cluster::Machine& machine) const;
 
  private:
   // Hashes of what may identify a machine. 0: it has none.
@@ -29,6 +31,7 @@ class Machines {
   using Hosts = std::set<const Host*, ByName>;
 
   static Marks marks_of(const Host& host);
+  static Marks marks_of(const cluster::Machine& machine);
   const Hosts& hosts_with(size_t mark) const;
 
   std::unordered_map<const Host*, Marks> marks_;

@@ -1,0 +1,41 @@
+"""A guest confirms a write, and the site loses power. The store comes back on a disk from before that write, and the only host
+with an empty disk, so nobody can show the rollback. The VM starts without the write, and nothing says so. It should wait until an
+operator accepts the loss. With --control the store keeps its disk."""
+
+import glob
+
+from rig.cluster import finish, wait
+from rig.lost_records import CONTROL, Fleet
+from rig.site_events import SMALL
+
+
+def main():
+    with Fleet("--hosts", 1) as c:
+        c.run("vm", "create", "db", *SMALL)
+        c.run("vm", "write", "db", 1, 111)
+        c.copy_store_disk("old")
+        marks = lambda: [open(path).read() for path in glob.glob(c.dir + "/storage/vms/db/journal-*")]
+        before = wait(marks, 10) or []
+        c.run("vm", "write", "db", 1, 222)
+        wait(lambda: marks() != before, 10)
+
+        c.power_off("host-0")
+        c.stop("controller-0")
+        c.stop("store-0")
+        c.wipe("host-0", "data")
+        if not CONTROL:
+            c.mount_store_disk("old")
+        c.start("store-0", "controller-0", "host-0")
+        read = lambda: c.guest("host-0/run", "db", "read 1")
+        assert wait(lambda: read().startswith("ok") or c.vm_state("db") == "MISSING", 60)
+        c.say("vm", "show", "db")
+        if read().startswith("ok"):
+            print("confirmed 222, read:", read())
+            return read() != "ok 222"
+        assert "lacks confirmed writes" in c.ask("vm", "show", "db")["waiting_for"]
+        c.run("vm", "recover", "db")
+        assert wait(lambda: c.serves("db", 1, 111), 30), "it does not start once the loss is accepted"
+        return False
+
+
+finish(main)
