@@ -1,4 +1,4 @@
-# Any account could keep an agent out until a reboot, if the host's agents had differed (partly open)
+# Any account could keep an agent out until a reboot, if the host's agents had differed
 
 **How it showed.** After an agent's user had changed, another account's lock kept every later agent out. It was the same after an
 upgrade or a restore, until the host rebooted. It was on the round's first list of bugs.
@@ -21,14 +21,10 @@ Any error means no claim. A restored or doubtful record still loses its claim in
 
 **Cost.** Such an agent reads a few files of `/proc` for each VM.
 
-**Still open.** An agent that has no claim to go by still counts every lock:
+**The first agent** after a change of user or a restore still counted every lock. Now the record names a set of users, and an agent searches the processes of
+those and of its own. Where the store may have lost a run, the users come from the runs on the shared storage, which lists each before it starts a VM.
+`local-user-keeps-the-first-changed-agent-out` and `local-user-keeps-the-first-agent-out-after-a-restore` show it.
 
-- the first after a change of user, an upgrade from a version without the claim, or a restore, and one that starts before a rollback has
-  been ruled out;
-- each one up to the first that finds no VM of another user or namespace left;
-- every one, if `/proc` has `hidepid` or hides `/proc/locks`, or each has a new container.
-
-The lock may then really be that of a VM under a user that the agent knows nothing of
-([restore-hides-another-users-vms](restore-hides-another-users-vms.md)). Finding its holder would not help: any account can run the same
-program with the same lock. To ignore it could run a VM twice, so this was left. The agent says that it is refused. End the process that
-holds the lock. `local-user-keeps-the-first-changed-agent-out` shows it, and is expected to fail.
+**What is left.** An agent counts every lock where it cannot see the earlier processes, or learn whose they are: from another container, with `hidepid`, after an
+agent of 0.1.0, or after a restore if the storage is down or the backup lacks the host. The lock may then be a VM's, and to ignore it could run that VM twice.
+An agent that is not root knows a former user's processes only by their names, so a stranger's lock counts while VMs of that user run.

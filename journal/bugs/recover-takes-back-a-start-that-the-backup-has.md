@@ -1,10 +1,14 @@
-# `vm recover` takes back a start that the backup has
+# `vm recover` left off a guest that had been started
 
-**How it shows.** A stopped guest is started while its host is off, and the store is backed up and restored. After `vm recover` it is stopped, and needs another start.
-Found by an independent test of the fix for [guests that boot again](switched-off-guest-boots-again.md), which causes it.
+**How it showed.** A stopped guest was started while its host was off, and the store was backed up and restored. After `vm recover` it was stopped.
+Found by an independent test of the fix for [guests that boot again](switched-off-guest-boots-again.md), which caused it. A guest that was started after
+the backup, and died with its host, stayed off too.
 
-**Cause.** A recovery gives the record a new lineage, so its epochs cannot be compared with that of the stop on the storage. It takes every such stop for a later one.
+**Cause.** A recovery gives the record a new lineage, so its epochs could not be compared with those of the claims.
 
-**Open.** To boot whenever the backup has a waiting start would boot a guest that was started and stopped since, which is worse. The record has to keep the backup's lineage and first epoch, for the host to compare.
+**Fix.** The record keeps the backup's lineages, its epoch and whether it had the guest stopped. The host boots the guest unless the later of that and the newest claim
+is a stop. An older agent would boot without looking, so while one is in service a guest that the backup has stopped stays so.
 
-**Test.** The script of this name, which is expected to fail.
+**What is left.** A start after the backup that no host carried out leaves no trace. Where the newest claim is of a lineage that the backup lacks, a stop wins.
+
+**Test.** The script of this name, `RecoveredGuest.BootsUnless…` and `test_a_recovery_boots_a_guest_that_was_started_since_the_backup`.

@@ -8,8 +8,12 @@ bad. The member served without both, and gave no warning. A tester of the store 
 **Fix.** A torn write leaves a sector unwritten. A bad record that is all there, or that a whole one follows with no such sector between,
 is damage. etcd draws nearly the same line.
 
-**What is left.** Damage that leaves a sector of zeros, or that hits a record which has one, still looks torn. It is noticed only if the
-database is ahead of it.
+A sector of zeros still looked torn, whatever followed it. Now anything beyond such a gap leaves the log garbled, so a store of one waits for an operator
+(`ReplayTest.SectorsOfZerosThatRecordsFollow…`).
+
+**What is left.** Zeros that reach to the log's very end are the same bytes as a write that never finished. They are noticed if the database is ahead, which it
+is after 0.1 s, and a guest's lost write by [its journal's mark](unseen-rollback-starts-an-old-journal.md). etcd's `--backend-batch-limit=1` should close that
+window, at two more syncs for each write. It was not tried.
 
 **Test.** The script of this name, and `ReplayTest.ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot`.
 

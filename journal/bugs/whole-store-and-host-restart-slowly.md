@@ -10,6 +10,7 @@ after 1.0 s; with five members, after 1.5 s. With 200 MiB in the store it answer
 until a majority was heard (`kRequestAgain`). Asking sooner would save most of that, but not the store's time. No change was tried. The members could instead
 restart from their own disks, but the founding is what keeps an old disk from voting. The VM could start without the store, but its
 host may have been fenced meanwhile. Either would trade a right answer for time.
+A sound way would be for members whose logs agree to keep their disks once every member has answered. That needs a second way to start the store, and has not been built.
 
 **Tests.** The script of this name, which is expected to fail. Its network needs 4 s for the copy, so the bug shows on any machine: the VM
 answered after 8.9 to 10.1 s in five runs.

@@ -61,7 +61,9 @@ class Machine {
   // Whether the last count took in the processes of other containers. It can tell only if this agent held its lock.
   virtual bool sees_into_containers() const { return true; }
   // The same, given that all of the host's are in this scope, which covers the agent's own. Others need not count.
-  virtual size_t count_other_processes_in_scope(uint32_t lock_id, const std::string& /*scope*/) const { return count_other_processes(lock_id); }
+  virtual size_t count_other_processes_in_scope(uint32_t lock_id, const std::string& /*scope*/) const {
+    return count_other_processes(lock_id);
+  }
   // Whether every VM that it has adopted is known to have the agent's own Machine.process_scope.
   virtual bool vms_are_in_scope() const { return false; }
   // Whether it has adopted VMs that an agent with another lock id left, and so hold no lock under this one.

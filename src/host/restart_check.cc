@@ -93,7 +93,8 @@ bool RestartCheck::has_taken_over(RunNumber run, const cluster::Machine& earlier
 }
 
 size_t RestartCheck::count_others(uint32_t lock_id, const std::string& scope) const {
-  return scope.empty() ? machine_.count_other_processes(lock_id) : machine_.count_other_processes_in_scope(lock_id, scope);
+  return scope.empty() ? machine_.count_other_processes(lock_id)
+                       : machine_.count_other_processes_in_scope(lock_id, scope);
 }
 
 void RestartCheck::on_welcome() {

@@ -17,8 +17,8 @@ class RestartCheck {
   // `lock_id` is used only if this turns out to be the host's first agent.
   RestartCheck(Machine& machine, uint32_t lock_id);
 
-  // Any account can take a lock, so only those of the host's users should count. A store that may have lost a run cannot
-  // say who those are, but the shared storage lists every run that has started a VM.
+  // Any account can take a lock, so only those of the host's users should count. A store that may have lost a run
+  // cannot say who those are, but the shared storage lists every run that has started a VM.
   bool needs_listed_runs(const cluster::Challenge& challenge) const;
   // They count for the next examination only.
   void on_listed_runs(claims::Runs runs) { listed_runs_ = std::move(runs); }

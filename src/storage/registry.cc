@@ -116,7 +116,7 @@ void Registry::on_own_runs(const Result& result) {
       if (registered_) *runs.add_open() = run_;
     } else if (has_taken_over(other)) {
       inherit_locks(other);
-    } else {
+    } else if (!fenced_.contains(other.run())) {
       *runs.add_open() = other;
     }
   }
@@ -125,10 +125,22 @@ void Registry::on_own_runs(const Result& result) {
                   lifetime_.guard([this, runs](const Result& created) {
                     if (created.status == Status::kExists) return read_own_runs();
                     if (created.status != Status::kOk) return finish_update(created.error);
-                    registered_ = true;
                     own_runs_ = runs;
+                    if (!std::exchange(registered_, true)) ask_about_earlier_runs();
                     finish_update({});
                   }));
+}
+
+// The store forgets a fence after some more runs, and a claim on a deleted VM's name may need it long after that.
+void Registry::ask_about_earlier_runs() {
+  for (const Run& other : own_runs_.open()) {
+    if (other.registration() >= run_.registration()) continue;
+    ask_if_fenced(host_.value, other.run(), [this, run = other.run()](bool fenced) {
+      if (!fenced) return;
+      fenced_.insert(run);
+      out_of_date_ = true;
+    });
+  }
 }
 
 bool Registry::has_taken_over(const Run& earlier) const {
@@ -213,10 +225,14 @@ void Registry::on_runs(const Inquiry& inquiry, const Result& result) {
   if (is_ours && keeper + 1 == runs.open().end()) return inquiry.verdict(std::nullopt);
   runs.mutable_open()->erase(keeper);
   runs.set_written_by(host_.value);
-  auto& waiting = questions_[{host, run}];
-  waiting.emplace_back([this, inquiry, run, runs, number = result.number](bool fenced) {
+  ask_if_fenced(host, run, [this, inquiry, run, runs, number = result.number](bool fenced) {
     fenced ? record_fence(inquiry, number + 1, runs) : inquiry.verdict(refusal(inquiry.vm, inquiry.holder.host(), run));
   });
+}
+
+void Registry::ask_if_fenced(const std::string& host, uint64_t run, std::function<void(bool fenced)> on_answer) {
+  auto& waiting = questions_[{host, run}];
+  waiting.push_back(std::move(on_answer));
   if (waiting.size() == 1) listener_.ask_if_fenced(host_run(host, run));
 }
 

@@ -79,12 +79,14 @@ class Registry {
   void read_own_runs();
   void on_own_runs(const Result& result);
   bool has_taken_over(const claims::Runs::Run& earlier) const;
+  void ask_about_earlier_runs();
   void inherit_locks(const claims::Runs::Run& earlier);
   void finish_update(std::string error);
   Time watch_earlier_runs(Time now);
 
   void read_runs(const Inquiry& inquiry);
   void on_runs(const Inquiry& inquiry, const Result& result);
+  void ask_if_fenced(const std::string& host, uint64_t run, std::function<void(bool fenced)> on_answer);
   void record_fence(const Inquiry& inquiry, uint64_t number, const claims::Runs& without);
 
   Storage& storage_;
@@ -94,6 +96,8 @@ class Registry {
   ClusterId cluster_;
   claims::Runs::Run run_;
   std::set<std::string> dropped_;
+  // Earlier runs of this host.
+  std::set<uint64_t> fenced_;
   // Any list of the host's since this run was registered.
   claims::Runs own_runs_;
   bool out_of_date_ = false;

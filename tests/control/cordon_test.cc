@@ -42,7 +42,7 @@ TEST_F(CordonTest, ARenamedHostKeepsItsCordonsLabelsAndCap) {
   const std::string old = "selector { hosts: 'old' } ";
   add_host("old", machine("mac_addresses: 'card' boot_id: 'first' lock_id: 1"));
   cordon(old);
-  call(&Api::label_hosts, old + "set { key: 'pool' value: 'db' }").value();
+  call(&Api::set_host_labels, old + "set { key: 'pool' value: 'db' }").value();
   call(&Api::set_host_bandwidth, old + "bandwidth { cap_bytes_per_s: 20000000 }").value();
   host("old").go_silent();
 

@@ -113,7 +113,8 @@ TEST(Generations, AnOldEndingDoesNotSayThatALaterAttemptWasNeverGranted) {
 
 TEST(Generations, ARecoveryLeavesAStoppedGuestToItsHostOnlyIfEveryHostWouldLookFirst) {
   for (const bool hosts_heed_backup : {false, true}) {
-    auto record = parse<VmRecord>("spec { backend: 'qemu' } generation: 1 lineage: 1 power: OFF epoch: 5 first_epoch: 5");
+    auto record =
+        parse<VmRecord>("spec { backend: 'qemu' } generation: 1 lineage: 1 power: OFF epoch: 5 first_epoch: 5");
     for (const uint64_t lineage : {2, 3})
       recover_from_backup(record, parse<cluster::StorePosition>("generation: 2"), lineage, hosts_heed_backup);
     EXPECT_EQ(is_powered_off(record), !hosts_heed_backup);

@@ -1,4 +1,5 @@
 // What a host does, and tells the store, while the shared storage hangs or another host holds the claim.
+#include "storage/journal_marks.h"
 #include "tests/migration/script.h"
 
 namespace baton::migration {

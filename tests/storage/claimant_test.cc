@@ -2,6 +2,7 @@
 #include "storage/claimant.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/storage/scripted_host.h"
@@ -171,6 +172,25 @@ TEST_F(ClaimantTest, AFenceOutlivesTheRecordOfIt) {
   b.storage.fenced = {{"a", 10}};
   EXPECT_TRUE(b.try_to(Need::kStart));
   EXPECT_TRUE(start(successor, c.storage));
+}
+
+TEST_F(ClaimantTest, TheMachineThatReplacesAFencedOneCopiesTheFenceBeforeAnyClaimNeedsIt) {
+  Host replacement{files, {.name = "a", .run = 11, .boot = "other", .hidden_lock_id = 1, .fenced = {{"a", 10}}}, 2};
+  replacement.try_to(Need::kNothing);
+  EXPECT_TRUE(b.try_to(Need::kStart));
+}
+
+// Expected to fail: the bug is open, and among the README's known issues.
+TEST_F(ClaimantTest, AHiddenPausedCopyDoesNotResumeInPlaceOfALaterOneWithItsEpoch) {
+  const claims::Holder receiver = share();
+  b.lose_process();
+  // The copy is hidden and its run falsely fenced, and a store that was rolled back gives out its epoch again.
+  Host later{files, {.name = "a", .run = 11, .hidden_lock_id = 1, .fenced = {{"a", 10}}}, 1};
+  ASSERT_TRUE(later.try_to(Need::kStart));
+  later.lose_process();
+  Host old{files, {.name = "a", .run = 12, .adopted = {"db"}}, 1};
+  const bool resumes = old.try_to(Need::kResume, receiver);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(resumes), "resumes");
 }
 
 TEST_F(ClaimantTest, AMigrationWritesTwoFilesAndNeedsNoWordFromTheSourceAfterTheGrant) {

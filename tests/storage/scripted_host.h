@@ -19,12 +19,14 @@ class ScriptedHost final : private MemoryStorage, private Registry::Listener {
     uint32_t lock_id = 1;
     uint32_t hidden_lock_id = 0;
     ClusterId cluster{};
+    std::set<std::pair<std::string, uint64_t>> fenced{};
   };
 
   // It tries to register at once.
   ScriptedHost(Files& files, Setup setup)
       : MemoryStorage(files),
         hidden_lock_id(setup.hidden_lock_id),
+        fenced(setup.fenced),
         setup_(std::move(setup)),
         registry_(*this, *this, HostName{setup_.name}, std::hash<std::string>{}(setup_.name) + (setup_.run << 32)) {
     claims::Runs::Run run;

@@ -165,10 +165,9 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
 
 absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequest& request) {
   Calls::Write write{.detail = request.earlier_journal() ? "from an earlier journal" : ""};
-  const bool hosts_heed_backup =
-      std::ranges::all_of(parts.context.fleet.hosts() | std::views::values, [](const Host& host) {
-        return !host.in_service() || host.record.heeds_backed_up_run() == host.record.run();
-      });
+  const bool hosts_heed_backup = std::ranges::all_of(
+      parts.context.fleet.hosts() | std::views::values,
+      [](const Host& host) { return !host.in_service() || host.record.heeds_backed_up_run() == host.record.run(); });
   for (const std::string& name : Names{request.names().begin(), request.names().end()}) {
     const Vm* vm = parts.context.fleet.vm(name);
     if (!vm) return no_such_vm(name, parts.context);

@@ -228,7 +228,8 @@ std::string ProcessLocks::scope() {
   return std::to_string(::getuid()) + ' ' + processes + ' ' + users;
 }
 
-size_t ProcessLocks::count_others_in_scope(uint32_t lock_id, const std::vector<VmName>& known, const std::string& wider) const {
+size_t ProcessLocks::count_others_in_scope(uint32_t lock_id, const std::vector<VmName>& known,
+                                           const std::string& wider) const {
   const size_t others = count_others(lock_id, known);
   if (others == 0) return 0;
   std::set<uint32_t> users = users_in_scope(wider);

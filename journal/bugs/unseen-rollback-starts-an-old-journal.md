@@ -1,0 +1,22 @@
+# A VM started silently from an old journal
+
+**How it showed.** The store came back on an old disk, no host could show that, and the VM's process had ended. It started without its later confirmed writes.
+This had been written down as a limit.
+
+**Cause.** Only the store knew how long a journal was.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep journals on the shared storage | It alone keeps the writes. A first version was large and failed seeds of the simulator, and a running VM would depend on the storage |
+| Compare the claim's epoch with the record's | It misses every write within one epoch, and a store that was rolled back gives epochs out again |
+| Confirm a write only once its mark is stored | Guests would wait whenever the storage is down |
+| **Mark the journal's length just after each write** | Small, and it refuses only a journal that did lose writes |
+
+**Fix.** `storage/journal_marks.h`. A host that is given a shorter journal starts nothing, and the VM is `missing` until an operator recovers it.
+
+**What is left.** The writes are not brought back. Nothing shows the loss if the host died before it marked any of them: within a millisecond or so, or during
+an outage of the storage. Marks are not synced. An agent of 0.2.0 neither writes nor reads them. A rollback to before a restore is compared only with its own lineage's mark.
+
+**Test.** The script of this name, and `ClaimedHandover.NoVmStartsFromAJournalThatIsShorterThanItsMark`.
+
+**Cost.** One small write at a time from each host whose simulated guests write, and one more read at each start.
