@@ -64,8 +64,7 @@ PuppetHost& Rig::add_host(const std::string& name, const HostPlan& plan) {
   spec.set_memory_bytes(plan.memory.count());
   spec.mutable_device_counts()->insert(plan.device_counts.begin(), plan.device_counts.end());
   spec.set_device_slots(plan.device_slots);
-  PuppetHost& host = hosts.try_emplace(name, *this, std::move(spec)).first->second;
-  host.machine = plan.machine;
+  PuppetHost& host = hosts.try_emplace(name, *this, std::move(spec), plan.machine).first->second;
   wait(kSettle);
   return host;
 }

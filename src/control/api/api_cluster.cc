@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "control/hosts/renaming.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/validation.h"
@@ -28,12 +29,28 @@ absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, con
   return *copy;
 }
 
-absl::Status check_adoptable(const Context& context, const Reports& reports, const std::string& host,
-                             const cluster::Copy& copy) {
+// Absent unless the copy is unrecorded only because its host has been renamed.
+std::optional<cluster::VmRecord> record_after_rename(const Parts& parts, const std::string& name,
+                                                     const cluster::Copy& copy) {
+  const Fleet& fleet = parts.context.fleet;
+  const Host* host = fleet.host(name);
+  const Vm* vm = fleet.vm(copy.vm());
+  if (!vm) return std::nullopt;
+  for (const Host* former : {fleet.host(vm->record.owner()), fleet.host(vm->record.attempt().destination())}) {
+    if (!former || parts.power.table.machines().later_name_of(*former) != host) continue;
+    if (cluster::VmRecord record = vm->record; follow_rename(record, *former, *host, copy, parts.context))
+      return record;
+  }
+  return std::nullopt;
+}
+
+absl::Status check_adoptable(const Parts& parts, const std::string& host, const cluster::Copy& copy) {
+  const Context& context = parts.context;
   if (!context.options.cluster.is(copy.cluster_id())) {
     return refused("that copy belongs to cluster '{}', and cannot join this one", copy.cluster_id());
   }
   if (copy.end()) return refused("that copy is being ended");
+  if (record_after_rename(parts, host, copy)) return absl::OkStatus();
   if (copy.given_up()) {
     if (const std::string other = holder_of_newer_copy(host, copy, context); !other.empty()) {
       return refused("that copy gave the VM up, and host {} may hold a newer one; see to that one first", other);
@@ -58,7 +75,7 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
     return refused("that copy has been adopted already");
   }
   // The recorded owner cannot run the VM, since this copy holds its claim.
-  const cluster::ClaimObstacle* obstacle = reports.claim_obstacle(*vm);
+  const cluster::ClaimObstacle* obstacle = parts.reports.claim_obstacle(*vm);
   if (obstacle && obstacle->claimed_by().host() == host && !vm->record.has_attempt()) return absl::OkStatus();
   if (vm->owner->name != host && copy.given_up()) {
     return refused("that copy gave the VM up, which is now on host {}; `baton vm end` it", vm->owner->name);
@@ -78,21 +95,22 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
 }
 
 // The record then follows the copy as after a restore, once its host has confirmed that it still holds it.
-absl::StatusOr<Calls::Write> plan_adopt(Context& context, const Reports& reports,
-                                        const v1::UnrecordedVmRequest& request) {
+absl::StatusOr<Calls::Write> plan_adopt(Parts& parts, const v1::UnrecordedVmRequest& request) {
+  Context& context = parts.context;
   const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), request.host(), **copy, context);
   if (!seen.ok()) return seen.status();
-  if (absl::Status status = check_adoptable(context, reports, request.host(), **copy); !status.ok()) return status;
+  if (absl::Status status = check_adoptable(parts, request.host(), **copy); !status.ok()) return status;
   const Vm* vm = context.fleet.vm(request.name());
   const cluster::VmRecord& before = vm ? vm->record : cluster::VmRecord::default_instance();
-  cluster::VmRecord record = before;
+  const std::optional<cluster::VmRecord> renamed = record_after_rename(parts, request.host(), **copy);
+  cluster::VmRecord record = renamed.value_or(before);
   record.set_name(request.name());
   record.set_id((*copy)->vm_id());
   record.set_adoption(context.new_id());
   if (!vm) *record.mutable_spec() = (*copy)->spec();
-  migration::choose_copy(record, context.store.position(), request.host());
+  if (!renamed) migration::choose_copy(record, context.store.position(), request.host());
   Calls::Write write{.names = {request.name()}, .vm_ids = {record.id()}, .about = {request.host()}};
   const Host& host = *context.fleet.host(request.host());
   write.transaction.conditions.push_back({.key = keys::kUnrecorded + host.name, .revision = host.unrecorded_revision});
@@ -262,8 +280,7 @@ void Api::get_cluster(v1::GetRequest request, Reply<v1::Cluster> reply) {
 
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
-      {caller, "AdoptVm", request}, std::move(reply),
-      [this, request] { return plan_adopt(parts_.context, parts_.reports, request); },
+      {caller, "AdoptVm", request}, std::move(reply), [this, request] { return plan_adopt(parts_, request); },
       [this](const auto&, const cluster::Receipt& receipt) { return parts_.views.of_vm_in(receipt); });
 }
 

@@ -139,7 +139,9 @@ void HostWrites::register_run(const cluster::Hello& hello, const Host* former, s
   // A machine that has attached before may have VMs that its agent cannot find. So its first record stands for the run
   // that was lost, and the agent must show that it may follow that run, like any other.
   const bool stands_for_lost_run = !host && restored && hello.has_machine() && hello.seen().timeline() != 0;
-  if (!restored || (holds_nothing && !stands_for_lost_run)) record.set_generation(present.generation());
+  // One that joins with VMs, as after a rename, would look empty until it has listed them.
+  const bool must_list = restored || ((!host || record.removed()) && hello.processes() > 0);
+  if (!must_list || (holds_nothing && !stands_for_lost_run)) record.set_generation(present.generation());
   record.set_fenced(false);
   record.set_removed(false);
   record.set_unreachable(false);

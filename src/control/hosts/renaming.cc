@@ -1,9 +1,11 @@
-// Copies the former name's settings, and leaves its own records as they are.
+// Copies the former name's settings, and moves its VMs' records.
 #include "control/hosts/renaming.h"
 
 #include "control/hosts/labels.h"
 #include "control/placement/booking.h"
 #include "control/state/keys.h"
+#include "migration/ownership/generations.h"
+#include "migration/ownership/record.h"
 
 namespace baton::control {
 namespace {
@@ -38,6 +40,27 @@ void inherit_settings(const Host& former, cluster::HostRecord& record, store::Tr
     swap_in(transaction, keys::kCordon + cordon.name(), 0, copy);
   }
   if (!owners.empty()) stop_bookings(transaction, name);
+}
+
+bool follow_rename(cluster::VmRecord& record, const Host& former, const Host& host, const cluster::Copy& copy,
+                   const Context& context) {
+  if (former.up() || !context.is_current(record) || record.deleting()) return false;
+  if (!migration::describes(record, former.name, copy) || migration::names_host(record, HostName{host.name}))
+    return false;
+  if (copy.epoch() == record.epoch() + 1) {
+    // It arrived and ran, and the last agent did not get to say so.
+    cluster::Change claim;
+    claim.set_kind(cluster::Change::CLAIM);
+    claim.set_attempt(copy.newest_attempt());
+    migration::apply_change(record, HostName{former.name}, RunNumber{former.record.run()}, claim);
+  }
+  if (record.owner() != former.name || record.epoch() != copy.epoch()) return false;
+  record.set_owner(host.name);
+  if (record.adopted().host() == former.name) record.mutable_adopted()->set_host(host.name);
+  for (cluster::Leftover& leftover : *record.mutable_leftovers()) {
+    if (leftover.host() == former.name) leftover.set_host(host.name);
+  }
+  return true;
 }
 
 }  // namespace baton::control

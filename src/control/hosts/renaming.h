@@ -1,4 +1,4 @@
-// What operators have set for a machine stays with it when it joins under a new name.
+// A machine's settings and VMs stay with it when it joins under a new name.
 #pragma once
 
 #include "control/state/context.h"
@@ -10,5 +10,10 @@ namespace baton::control {
 // machine is the same, and a false word there can cut another.
 void inherit_settings(const Host& former, cluster::HostRecord& record, store::Transaction& transaction,
                       Context& context);
+
+// If the record is current and has that very copy under the machine's former name, makes it name `host` in its place.
+// Its journal, orders and attempt then go on as after any restart of the agent.
+bool follow_rename(cluster::VmRecord& record, const Host& former, const Host& host, const cluster::Copy& copy,
+                   const Context& context);
 
 }  // namespace baton::control

@@ -217,8 +217,11 @@ bool awaits_owner(const Host& host, const cluster::Copy& copy, const Context& co
 
 bool is_superseded(const std::string& host, const cluster::Copy& copy, const Context& context) {
   const Vm* vm = context.fleet.vm(copy.vm());
-  return copy.given_up() && vm && vm->record.id() == copy.vm_id() && context.is_current(vm->record) &&
-         vm->owner->name != host;
+  if (!vm || !copy.given_up() || vm->record.id() != copy.vm_id() || !context.is_current(vm->record)) return false;
+  // Its host may have been renamed.
+  const bool is_recorded =
+      migration::describes(vm->record, vm->owner->name, copy) && copy.epoch() == vm->record.epoch();
+  return vm->owner->name != host && !is_recorded;
 }
 
 std::string advice_on(const std::string& host, const cluster::Copy& copy, const Context& context) {

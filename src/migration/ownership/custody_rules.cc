@@ -170,7 +170,8 @@ Custody::Wish Custody::with_process(Time now, Actions& actions) {
   const bool view_has_caught_up = record().last_attempt() >= std::max(arrived_by, standing_.gave_up_to());
   if (!view_has_caught_up) return leave_unrecorded(actions);
   // Rule 5: the destination runs the VM at once, and then records itself as owner.
-  if (arrived_by != 0 && record_holds(AttemptNumber{arrived_by}) && !unrecorded_)
+  const bool is_destination = host_.name.is(record().attempt().destination());
+  if (is_destination && record_holds(AttemptNumber{arrived_by}) && !unrecorded_)
     return change(Change::CLAIM, arrived_by);
   if (!owns()) return leave_unrecorded(actions);
   take_off_list();

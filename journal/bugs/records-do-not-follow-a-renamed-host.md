@@ -1,0 +1,13 @@
+# A renamed host's VMs were stranded, hidden or overlooked
+
+Found by an independent test of the runbook. Each name is that of its script.
+
+| How it showed | Cause |
+| --- | --- |
+| `adoption-after-a-rename-forgets-a-stop`, `rename-during-a-migration-strands-the-vm`, `renamed-source-cannot-resume-its-guest` | `vm adopt` took the copy for a rival of the recorded one, as after a restore |
+| `renamed-destination-hides-its-vm` | The same; and the agent kept claiming an attempt that did not name it, in place of listing the copy |
+| `renamed-host-is-overbooked` | The new name was up, and looked empty, before it had listed its VMs |
+| `renamed-host-takes-its-vms-out-of-their-pool` | [Labels stayed with the old name](renamed-host-loses-its-cordon.md) |
+
+**Fix.** If the record has that very process under the machine's former name, adoption changes only the name. The rest goes as after any restart of the agent.
+A host that joins with VMs is up only once it has listed them.
