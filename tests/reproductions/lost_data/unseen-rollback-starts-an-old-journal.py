@@ -1,8 +1,9 @@
-"""A guest confirms a write, and the site loses power. The store comes back on a disk from before that write, and the only host
-with an empty disk, so nobody can show the rollback. The VM starts without the write, and nothing says so. It should wait until an
+"""A guest confirms a write, and the site loses power. The store and the only host come back on snapshots of their disks
+from before that write, so nobody can show the rollback. The VM starts without the write, and nothing says so. It should wait until an
 operator accepts the loss. With --control the store keeps its disk."""
 
 import glob
+import shutil
 
 from rig.cluster import finish, wait
 from rig.lost_records import CONTROL, Fleet
@@ -13,6 +14,10 @@ def main():
     with Fleet("--hosts", 1) as c:
         c.run("vm", "create", "db", *SMALL)
         c.run("vm", "write", "db", 1, 111)
+        c.stop("host-0")
+        shutil.copytree(c.dir + "/host-0/data", c.top + "/old-host")
+        c.start("host-0")
+        assert wait(lambda: c.serves("db", 1, 111), 30)
         c.copy_store_disk("old")
         marks = lambda: [open(path).read() for path in glob.glob(c.dir + "/storage/vms/db/journal-*")]
         before = wait(marks, 10) or []
@@ -23,6 +28,7 @@ def main():
         c.stop("controller-0")
         c.stop("store-0")
         c.wipe("host-0", "data")
+        shutil.copytree(c.top + "/old-host", c.dir + "/host-0/data")
         if not CONTROL:
             c.mount_store_disk("old")
         c.start("store-0", "controller-0", "host-0")
