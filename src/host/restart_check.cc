@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "base/process_scope.h"
+#include "hypervisor/process_scope.h"
 
 namespace baton::host {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <ranges>
 
-#include "control/hosts/renaming.h"
 #include "control/parts.h"
+#include "control/renaming/renaming.h"
 #include "control/requests/etags.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"

@@ -2,8 +2,8 @@
 #include "control/hosts/host_writes.h"
 
 #include "control/hosts/labels.h"
-#include "control/hosts/renaming.h"
 #include "control/hosts/unrecorded.h"
+#include "control/renaming/renaming.h"
 #include "control/requests/agent_version.h"
 #include "control/state/keys.h"
 #include "migration/ownership/record.h"

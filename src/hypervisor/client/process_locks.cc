@@ -13,8 +13,8 @@
 #include <set>
 #include <sstream>
 
-#include "base/process_scope.h"
 #include "base/system_error.h"
+#include "hypervisor/process_scope.h"
 
 namespace baton::hypervisor {
 namespace {

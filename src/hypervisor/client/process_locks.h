@@ -45,7 +45,7 @@ class ProcessLocks {
   // This names that user, and the namespaces that decide what it shows. Empty if /proc may hide some.
   static std::string scope();
   // As count_others, but 0 if no process in that scope holds any of the locks. An error rules out none.
-  // `wider` may add users to it: see base/process_scope.h.
+  // `wider` may add users to it: see hypervisor/process_scope.h.
   size_t count_others_in_scope(uint32_t lock_id, const std::vector<VmName>& known, const std::string& wider = "") const;
   // Whether any later agent in that scope would count this process as that VM's. An error means no.
   bool is_in_scope(pid_t process, const VmName& vm) const;

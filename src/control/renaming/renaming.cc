@@ -1,8 +1,7 @@
 // Copies the former name's settings, and moves its VMs' records.
-#include "control/hosts/renaming.h"
+#include "control/renaming/renaming.h"
 
 #include "control/hosts/labels.h"
-#include "control/placement/booking.h"
 #include "control/state/keys.h"
 #include "migration/ownership/generations.h"
 #include "migration/ownership/record.h"
@@ -38,8 +37,8 @@ void inherit_settings(const Host& former, cluster::HostRecord& record, store::Tr
     cordon.set_reason("it was cordoned as " + former.name);
     cordon.set_created_at(context.wall_ms());
     swap_in(transaction, keys::kCordon + cordon.name(), 0, copy);
+    if (owners.size() == 1) transaction.puts.push_back({keys::kNewestCordon, cordon.name()});
   }
-  if (!owners.empty()) stop_bookings(transaction, name);
 }
 
 bool follow_rename(cluster::VmRecord& record, const Host& former, const Host& host, const cluster::Copy& copy,
