@@ -151,7 +151,10 @@ void HostWrites::register_run(const cluster::Hello& hello, const Host* former, s
   store::Transaction transaction{.conditions = {context_.store.in_this_timeline()},
                                  .puts = {{keys::kRun + name, std::to_string(record.run())}},
                                  .reads = {{keys::kHost + name}}};
-  if (former) inherit_settings(*former, record, transaction, context_);
+  if (former) {
+    inherit_settings(*former, record, transaction, context_);
+    apply_label_changes(record);
+  }
   swap_in(transaction, keys::kHost + name, host ? host->revision : 0, record);
   context_.commit(std::move(transaction), [done = std::move(done)](const store::Outcome&) { done(); });
 }

@@ -221,7 +221,7 @@ bool is_superseded(const std::string& host, const cluster::Copy& copy, const Con
   // Its host may have been renamed.
   const bool is_recorded =
       migration::describes(vm->record, vm->owner->name, copy) && copy.epoch() == vm->record.epoch();
-  return vm->owner->name != host && !is_recorded;
+  return vm->owner->name != host && (vm->owner->up() || !is_recorded);
 }
 
 std::string advice_on(const std::string& host, const cluster::Copy& copy, const Context& context) {

@@ -1,7 +1,6 @@
 // Copies the former name's settings, and moves its VMs' records.
 #include "control/renaming/renaming.h"
 
-#include "control/hosts/labels.h"
 #include "control/state/keys.h"
 #include "migration/ownership/generations.h"
 #include "migration/ownership/record.h"
@@ -19,7 +18,6 @@ void inherit_settings(const Host& former, cluster::HostRecord& record, store::Tr
   const std::string& name = record.spec().name();
   *record.mutable_labels_set() = former.record.labels_set();
   *record.mutable_labels_removed() = former.record.labels_removed();
-  apply_label_changes(record);
 
   const BandwidthTable& links = context.fleet.links();
   if (const StoredBandwidth* link = find(links, former.name); link && !links.contains(name))
