@@ -102,7 +102,7 @@ def test_a_rollback_while_every_program_is_stopped_is_shown_by_the_old_hosts_dis
 
 def test_two_copies_with_one_epoch_are_both_kept_and_begin_one_generation(cluster):
     """The old hosts' disks go back with the store's, so nothing shows the rollback. The VM runs twice once its
-    claim has been forged too."""
+    claim has been forged too, and its journal's mark removed."""
     cluster.run("vm", "create", "other", "--on", "host-1", *SMALL)
     for host in OLD_HOSTS:
         eventually(position_file(cluster, host).exists, f"{host} to keep a position")
@@ -118,6 +118,8 @@ def test_two_copies_with_one_epoch_are_both_kept_and_begin_one_generation(cluste
     cluster.start_only("store-0", "controller-0", *OLD_HOSTS)
     await_refusal(cluster)
     claims = cluster.dir / "storage/vms/db"
+    for mark in claims.glob("journal-*"):
+        mark.unlink()
     (claims / str(max(int(claim.name) for claim in claims.glob("[0-9]*")) + 1)).write_text('holders { host: "none" }')
     eventually(lambda: cluster.ask_guest("host-0", "db", "write 2 333") == "ok", "the second copy")
     assert cluster.json("vm", "show", "db")["epoch"] == epoch
