@@ -2,9 +2,11 @@
 // mirror alone, so a new planner carries on where the last one stopped.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "control/cluster/membership.h"
+#include "control/migrations/recovery_room.h"
 #include "control/rollout/host_queue.h"
 #include "control/rollout/spare_room.h"
 #include "control/status/views.h"
@@ -19,6 +21,8 @@ class RolloutReconciler : public Fleet::Listener {
     const Views& views;
     const Placement& placement;
     SpareRoom& spare_room;
+    RecoveryRoom& recovery_room;
+    std::function<uint32_t()> percent_for_restarts;
   };
 
   RolloutReconciler(Context& context, Helpers helpers);

@@ -45,6 +45,8 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
     checkpoints_deleted_ = false;
   }
   view_ = view;
+  if (view.has_record() && (process_ != Process::kHeld || record().id() == standing_.identity().vm_id()))
+    last_policy_.emplace(record().id(), record().policy());
   if (new_epoch && is_down_after_failed_start(record())) no_start_before_ = now + kTimeToReassign;
   confirmed_ = false;
   const cluster::Attempt& attempt = record().attempt();
@@ -71,6 +73,8 @@ void Custody::on_reply(Time now, const cluster::ChangeReply& reply) {
   start.set_epoch(record().epoch());
   start.set_first_boot(record().epoch() == record().first_epoch() + 1);
   claim_.on_process(holder(record().epoch(), 0));
+  if (hypervisor::has_journal(record().spec()))
+    claim_.on_journal(record(), reply.journal().empty() ? 0 : reply.journal().rbegin()->to());
 }
 
 void Custody::on_attached(bool listed) {
@@ -163,6 +167,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   if (process_ == Process::kSilent && !trouble_.empty()) {
     no_start_before_ = now + 250ms * (1 << std::min(failed_starts_++, 3U));
     failed_epoch_ = newest_epoch_started_;
+    journal_is_old_ = false;
   }
   if (process_ != Process::kDying) actions.note("process_lost", trouble_);
   lose_attempt(actions);
@@ -351,6 +356,7 @@ cluster::Copy Custody::copy() const {
   *copy.mutable_forebears() = standing_.identity().forebears();
   copy.set_newest_attempt(description_->newest_attempt());
   *copy.mutable_spec() = description_->spec();
+  if (last_policy_ && last_policy_->first == copy.vm_id()) *copy.mutable_policy() = last_policy_->second;
   if (view_.predates_restore()) *copy.mutable_snapshot() = description_->snapshot();
   return copy;
 }

@@ -160,6 +160,8 @@ class Custody {
   // What an unrecorded process says of itself, once it has ended its attempt.
   bool asked_to_describe_ = false;
   std::optional<vm::Description> description_;
+  // From the last record of the process's VM, with that VM's id. It outlasts the record, for an adoption.
+  std::optional<std::pair<uint64_t, v1::VmPolicy>> last_policy_;
   bool checkpoints_deleted_ = false;
   // The newest attempt that the process has been told to renounce; that it has; that it was reinstated after.
   uint64_t renouncing_ = 0;
@@ -177,6 +179,7 @@ class Custody {
   uint32_t failed_starts_ = 0;
   // The epoch of the last process that this agent started in vain.
   uint64_t failed_epoch_ = 0;
+  bool journal_is_old_ = false;
   std::string trouble_;
   bool asked_to_shut_down_ = false;
   bool power_is_cut_ = false;
