@@ -21,15 +21,22 @@ constexpr uint32_t kLooksToAnswer = 4;
 void VmHealth::on_event(const vm::Event& event) {
   // A ping is lost with its channel.
   if (event.has_pong() || event.has_found()) looks_since_answer_ = 0;
-  if (event.found().answers_pings() || event.running().answers_pings()) next_look_ = Time::min();
+  if (event.has_identified() || event.running().answers_pings()) next_look_ = Time::min();
+  if (event.has_found()) next_look_ = event.found().answers_pings() ? Time::min() : kNever;
+  // From then on it only waits to be ended.
+  if (event.has_powered_off() || event.has_never_ran()) stop_looking();
   if (event.has_found() || event.has_precopying()) hung_devices_.clear();
   if (event.has_hung()) hung_devices_.assign(event.faulty_devices().begin(), event.faulty_devices().end());
 }
 
-void VmHealth::on_exit(Time now, bool crashed) {
+void VmHealth::stop_looking() {
   next_look_ = kNever;
   unresponsive_ = false;
   looks_since_answer_ = 0;
+}
+
+void VmHealth::on_exit(Time now, bool crashed) {
+  stop_looking();
   hung_devices_.clear();
   std::erase_if(crashes_, [now](Time crash) { return crash <= now - kRecent; });
   if (crashed) crashes_.push_back(now);

@@ -25,6 +25,8 @@ class VmHealth {
   bool unresponsive() const { return unresponsive_; }
 
  private:
+  void stop_looking();
+
   std::vector<uint32_t> hung_devices_;
   // The recent ones, oldest first.
   std::vector<Time> crashes_;

@@ -67,6 +67,7 @@ TEST_P(Confined, UsesItsImagesOnlyAsItWasGivenThem) {
 TEST_P(Confined, NeitherReadsNorChangesAnyOtherFile) {
   EXPECT_FALSE(may_open(key, O_RDONLY));
   EXPECT_FALSE(may_open(key, O_WRONLY));
+  EXPECT_FALSE(may_open(key, O_ACCMODE));
   EXPECT_FALSE(may_open(scratch.path(), O_RDONLY));
   EXPECT_FALSE(may_open(scratch.path() / "claim", O_WRONLY | O_CREAT));
   EXPECT_FALSE(may([&] { return ::unlink(key.c_str()); }));

@@ -88,6 +88,18 @@ std::vector<sock_filter> make_filter() {
     answer(SECCOMP_RET_ERRNO | EPERM);
     filter[jump].jf = filter.size() - jump - 1;
   }
+  // Landlock asks nothing of an open that neither reads nor writes, and before Linux 6.2 it lets a reader truncate.
+  answer_if(BPF_JEQ, SYS_openat2, SECCOMP_RET_ERRNO | ENOSYS);
+  for (const auto& [call, flags] : {std::pair{SYS_open, 1}, std::pair{SYS_openat, 2}}) {
+    const size_t jump = filter.size();
+    skip(BPF_JEQ, call, 0, 0);
+    load(offsetof(seccomp_data, args) + flags * sizeof(uint64_t));
+    filter.push_back(BPF_STMT(BPF_ALU | BPF_AND | BPF_K, O_ACCMODE | O_TRUNC));
+    for (const int refused : {O_TRUNC, O_ACCMODE, O_ACCMODE | O_TRUNC})
+      answer_if(BPF_JEQ, refused, SECCOMP_RET_ERRNO | EPERM);
+    answer(SECCOMP_RET_ALLOW);
+    filter[jump].jf = filter.size() - jump - 1;
+  }
   answer(SECCOMP_RET_ALLOW);
   return filter;
 }
