@@ -10,7 +10,7 @@ Others showed VMs that were ended in order to start elsewhere, and then could no
 ## Every order
 
 A record of an earlier generation is never shown to a host. So a backup orders nothing until its record has followed a running copy, or an operator has recovered it.
-A rename ends in `vm adopt`, which takes the same path. `tests/control/restored_records_test.cc` classes each field and key.
+A rename ends in `vm adopt`, which takes the same path unless [the record has that very process](bugs/records-do-not-follow-a-renamed-host.md). `tests/control/restored_records_test.cc` classes each field and key.
 
 | Order | It rests on | After an agent's restart or upgrade | After a restore or a rename |
 | --- | --- | --- | --- |
@@ -38,8 +38,7 @@ A rename ends in `vm adopt`, which takes the same path. `tests/control/restored_
 
 - A restart takes 0.1 to 0.3 s longer to be accepted, going by the controller's timers, and 2 s while a controller of 0.2.0 runs. It is refused after 6 s if a host is silent.
 - A cut comes a second later, once the destinations have answered.
-- A guest that was stopped at the backup, and was started and died since, is `stopped` after `vm recover`. An operator starts it.
-- An order to stop that no host had carried out is lost with a restore or an adoption, and the guest runs on.
+- An order to stop that no host had carried out is lost with a restore or the adoption of another copy, and the guest runs on.
 - A stopped guest may stay on a fenced host while another host is unreachable and room is short.
 
 ## What is left

@@ -11,3 +11,6 @@ Found by an independent test of the runbook. Each name is that of its script.
 
 **Fix.** If the record has that very process under the machine's former name, adoption changes only the name. The rest goes as after any restart of the agent.
 A host that joins with VMs is up only once it has listed them.
+
+**A test changed.** `test_a_host_with_a_running_guest_and_a_stopped_one…` required the adoption to drop an accepted stop. It no longer gives that stop, and the first script
+above requires it to be carried out.

@@ -90,8 +90,6 @@ def test_a_host_with_a_running_guest_and_a_stopped_one_is_renamed_without_a_fenc
     guest = Guest(cluster, "db")
     boot = guest.stat().boot
     rename(cluster, "host-0", "renamed")
-    # No host hears this. The operator then chooses to keep the copy.
-    cluster.run("vm", "stop", "db", "--force", "--no-wait")
     eventually(lambda: cluster.run("vm", "adopt", "db", "--on", "renamed", status=None).returncode == 0, "the adoption")
 
     assert cluster.json("migrate", "archive", "--to", "renamed")["state"] == "RELOCATED"
