@@ -1,9 +1,14 @@
-# An attempt with little time left landed on a cordoned host
+# An attempt with little time left lands on a cordoned host
 
-**How it showed.** A VM arrived on a host that had been cordoned long before, perhaps for failing memory. Found by an independent check of the promises.
+**How it shows.** A VM arrives on a host that was cordoned long before. Found by an independent check of the promises.
 
-**Cause.** The planner withdrew such an attempt only if there was time for another, since a withdrawal had once made two migrations miss their deadline.
+**Cause.** The planner withdraws such an attempt only if there is time for another.
 
-**Fix.** It is always withdrawn, and the estimate is deleted. Only a VM that has paused still lands. The cost: such a migration may now fail, with the VM safe on its source. It then names the cordon, and a drain starts another.
+**What was tried.** Always withdrawing it, and naming the cordon if the next attempt then missed the deadline. That brought back
+[the opposite bug](cordon-makes-a-vm-miss-its-deadline.md), and was undone.
 
-**Test.** `MigrationTest.AnAttemptToACordonedHostIsGivenUpThoughThereIsNoTimeForAnother`, which replaces a test of the old rule, and the one after it.
+**Why no rule avoids both.** In that script a copy takes 75 s, the deadline is 90 s, and the cordon comes after 24 s. No other host can have the VM in time. So it lands, or
+a migration that met no fault fails, or the deadline is overrun. Landing is kept: the host is not safe to reboot meanwhile, and a drain of it moves the VM on.
+To keep the VM off the host, cancel its migration.
+
+**Test.** `MigrationTest.OneThatHasNoTimeToStartAgainLandsAndIsMovedOn`.

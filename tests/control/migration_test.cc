@@ -56,7 +56,7 @@ TEST_F(MigrationTest, ItReleasesItsVmWhileItWaitsForADestinationThatIsAway) {
   EXPECT_THAT(call(&Api::get_vm, named("vm")), Fails(absl::StatusCode::kNotFound));
 }
 
-TEST_F(MigrationTest, AnAttemptToACordonedHostIsGivenUpThoughThereIsNoTimeForAnother) {
+TEST_F(MigrationTest, AnAttemptToACordonedHostIsGivenUpOnlyIfThereIsTimeForTwoLikeIt) {
   host("a").backlog.set_bytes_per_s(1000);
   migrate("vm", "settings { deadline_ms: 600000 }");
   report_progress("vm", "total_bytes: 400000 left_bytes: 390000");
@@ -64,6 +64,9 @@ TEST_F(MigrationTest, AnAttemptToACordonedHostIsGivenUpThoughThereIsNoTimeForAno
   wait(1s);
   ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'").ok());
   wait(2s);
+  EXPECT_FALSE(record("vm").attempt().unwanted());
+  report_progress("vm", "total_bytes: 400000 left_bytes: 200000");
+  wait(3s);
   EXPECT_TRUE(record("vm").attempt().unwanted());
 }
 
@@ -73,19 +76,6 @@ TEST_F(MigrationTest, OneToAHostThatHasYetToCleanUpSaysSo) {
   complete("vm");
   const std::string back = migrate("vm", "destination: 'a'");
   EXPECT_EQ(migration(back).waiting_for(), "waiting for host a to clean up after an earlier attempt");
-}
-
-TEST_F(MigrationTest, OneThatACordonHasCostItsDeadlineNamesTheCordon) {
-  const std::string name = migrate("vm", "settings { deadline_ms: 10000 }");
-  const std::string first = destination();
-  wait(8s);
-  ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: '" + first + "' } reason: 'x'").ok());
-  wait(1s);
-  ASSERT_NE(destination(), first);
-  fail("vm", v1::REASON_DEADLINE, /*retry=*/false);
-  wait(1s);
-  EXPECT_EQ(migration(name).state(), Migration::FAILED);
-  EXPECT_THAT(migration(name).failure().detail(), testing::StartsWith("host " + first + " was cordoned, and"));
 }
 
 TEST_F(MigrationTest, BothHostsAreToldOfAnAttemptWithEverythingFilledIn) {
@@ -334,11 +324,10 @@ TEST_F(MigrationTest, ADrainOfItsDestinationWithdrawsAnAttemptThatHasTimeToStart
   EXPECT_EQ(destination(), first == "b" ? "c" : "b");
 }
 
-TEST_F(MigrationTest, OneThatItsSourceCanNoLongerTurnBackLandsAndIsMovedOn) {
+TEST_F(MigrationTest, OneThatHasNoTimeToStartAgainLandsAndIsMovedOn) {
   const std::string name = migrate("vm", "settings { deadline_ms: 10000 }");
   const std::string first = destination();
   wait(3s);
-  arm("vm");
   const std::string emptying = start_drain("selector { hosts: '" + first + "' }");
   wait(500ms);
   ASSERT_EQ(destination(), first);

@@ -294,10 +294,31 @@ class Steering {
                          "check that host and its network");
   }
 
+  // How long another attempt would take, going by this one. Nothing is known while a device is at its first load.
+  std::optional<Duration> time_for_a_retry() {
+    const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
+    const Rate rate = reports_.link_rate(vm_.owner());
+    const auto is_at_first_load = [](const v1::DeviceProgress& device) {
+      return device.loading_for_us() > 0 && device.load_us() == 0;
+    };
+    if (progress.attempt() != vm_.attempt().number() || progress.total_bytes() == 0 || !rate.known()) return {};
+    if (std::ranges::any_of(progress.devices(), is_at_first_load)) return {};
+    // One that has only waited for its source's link has lost nothing.
+    const Duration spent = progress.tally().sent_bytes() == 0 ? Duration{} : age();
+    return spent + rate.time_for(Bytes{progress.left_bytes()});
+  }
+
+  // If not, the VM had better land on the cordoned host. A drain moves it on from there.
+  bool can_start_again() {
+    const std::optional<Duration> needed = time_for_a_retry();
+    return needed ? deadline() - age() > 2 * *needed : age() < deadline() / 10;
+  }
+
   void withdraw_if_cordoned() {
     const std::string destination = vm_.attempt().destination();
     const Host* host = fleet_.host(destination);
     if (!host || !host->cordoned() || vm_.attempt().unwanted()) return;
+    if (!can_start_again()) return revisit_in(kJustHeard);
     turn_back(migration::destination_cordoned(destination));
   }
 
@@ -396,13 +417,6 @@ class Steering {
            context_.clock.since(record().retry_at()) < std::min(kTimeToAnswerAnOffer, deadline() / 4);
   }
 
-  // The attempt before the one that has just ended.
-  bool was_turned_back_by_a_cordon() {
-    return std::ranges::any_of(migration().earlier_hosts(), [this](const std::string& host) {
-      return migration().failure().detail() == migration::destination_cordoned(host).failure().detail();
-    });
-  }
-
   void judge_ending() {
     const cluster::Ending& ending = vm_.ending();
     record().set_judged(true);
@@ -416,10 +430,6 @@ class Steering {
     } else if (const auto change = change_of_pool(ending.destination()); change && ending.blameless()) {
       // A source takes any unwanted attempt for the work of a cordon.
       *migration().mutable_failure() = change->failure();
-    } else if (reason == v1::REASON_DEADLINE && was_turned_back_by_a_cordon()) {
-      *migration().mutable_failure()->mutable_detail() +=
-          ", and the next attempt was too late: " + ending.failure().detail();
-      migration().mutable_failure()->set_advice("start the migration again");
     } else if (!says_less_than_the_last(ending)) {
       *migration().mutable_failure() = ending.failure();
       migration().mutable_failure()->mutable_advice()->append(advice_on_budget(migration(), vm_.policy()));
