@@ -86,7 +86,8 @@ TEST_F(PolicyTest, AMigrationGetsItsOwnLimitsBackOnceItsVmsAreClearedOrOverridde
   add_hosts(2);
   for (const char* vm : {"a", "b"}) {
     ASSERT_TRUE(create(vm, "pause_budget_ms: 50 max_guest_loss_ms: 60", "h0").ok());
-    migrate(vm, "settings { pause_budget_ms: 200 }");
+    const std::string name = migrate(vm, "settings { pause_budget_ms: 200 }");
+    call(&Api::update_migration, named(name) + "settings { deadline_ms: 600000 }").value();
   }
   set("a", "'pause_budget_ms', 'max_guest_loss_ms'", "").value();
   call(&Api::update_migration, named(record("b").migration()) + "overrides { budget: true }").value();

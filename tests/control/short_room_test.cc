@@ -106,6 +106,17 @@ TEST_F(ShortRoomTest, AtItsTimeLimitItIsIncompleteBesideADeletedVmThatStillRuns)
   EXPECT_EQ(drain(name).vms_blocked(), 1);
 }
 
+TEST_F(ShortRoomTest, AtItsTimeLimitItListsAVmThatMayYetArrive) {
+  add_host("from", {.rack = "new"});
+  add_vm("vm", "from");
+  migrate("vm", "destination: 'a'");
+  arm("vm");
+  const std::string name = start_drain(kOld + "limits { time_limit_ms: 2000 }");
+  wait(6s);
+  ASSERT_EQ(drain(name).state(), v1::Drain::INCOMPLETE);
+  EXPECT_EQ(drain(name).blockers().at(0).vm(), "vm");
+}
+
 TEST_F(ShortRoomTest, ItsTimeLimitHoldsWhileItIsPaused) {
   add_host("to", {.rack = "new", .slots = 0});
   add_vms(1, "a");

@@ -93,16 +93,20 @@ bool may_arrive(const Vm& vm, const Host& host) {
 
 bool must_end_now(const Drain& drain, const Context& context) {
   if (!drain.record.out_of_time() || context.fleet.cordons_with_joined_hosts().contains(drain.name)) return false;
-  // No VM comes to a host whose drain has run its course. The cordon has already turned back those that it can.
+  bool has_arrivals = false;
   for (const std::string& name : drain.hosts) {
     const Host& host = context.fleet.hosts().at(name);
-    if (std::ranges::any_of(host.vms, [&](const Vm* vm) { return may_arrive(*vm, host); })) return false;
+    for (const Vm* vm : host.vms) {
+      // Its report could not account for that one, which comes with no migration.
+      if (migration::restart_destination(vm->record) == name) return false;
+      has_arrivals |= may_arrive(*vm, host);
+    }
   }
   const auto is_unfinished = [&](const std::string& name) {
     return context.fleet.unfinished_migrations().contains(name);
   };
   return time_past_limit(drain, context.clock) >= kTimeToCancel ||
-         std::ranges::none_of(context.fleet.migrations_of_drain(drain.name), is_unfinished);
+         (!has_arrivals && std::ranges::none_of(context.fleet.migrations_of_drain(drain.name), is_unfinished));
 }
 
 constexpr Revision kNotYetWritten = std::numeric_limits<Revision>::max();

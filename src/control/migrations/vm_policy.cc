@@ -19,19 +19,28 @@ v1::Settings within_budget(v1::Settings settings, const v1::VmPolicy& policy, co
 void apply_policy(cluster::MigrationRecord& migration, const v1::VmPolicy& policy) {
   v1::Migration& view = *migration.mutable_migration();
   view.set_priority(migration.asked_priority() + policy.priority());
-  if (migration.has_first_settings() && !migration.retuned()) {
-    const v1::Settings& own = migration.first_settings();
-    v1::Settings& settings = *view.mutable_settings();
-    settings.set_pause_budget_ms(own.pause_budget_ms());
-    own.has_max_guest_loss_ms() ? settings.set_max_guest_loss_ms(own.max_guest_loss_ms())
-                                : settings.clear_max_guest_loss_ms();
-  }
+  undo_policy(migration);
   const v1::Settings strict = within_budget(view.settings(), policy, view.overrides());
   if (strict.pause_budget_ms() == view.settings().pause_budget_ms() &&
       strict.max_guest_loss_ms() == view.settings().max_guest_loss_ms())
     return;
   if (!migration.has_first_settings()) *migration.mutable_first_settings() = view.settings();
-  *view.mutable_settings() = strict;
+  *migration.mutable_asked_settings() = view.settings();
+  *migration.mutable_tightened_settings() = *view.mutable_settings() = strict;
+}
+
+void undo_policy(cluster::MigrationRecord& migration) {
+  if (!migration.has_asked_settings()) return;
+  const v1::Settings& asked = migration.asked_settings();
+  const v1::Settings& tightened = migration.tightened_settings();
+  v1::Settings& settings = *migration.mutable_migration()->mutable_settings();
+  if (settings.pause_budget_ms() == tightened.pause_budget_ms()) settings.set_pause_budget_ms(asked.pause_budget_ms());
+  if (settings.max_guest_loss_ms() == tightened.max_guest_loss_ms()) {
+    settings.clear_max_guest_loss_ms();
+    if (asked.has_max_guest_loss_ms()) settings.set_max_guest_loss_ms(asked.max_guest_loss_ms());
+  }
+  migration.clear_asked_settings();
+  migration.clear_tightened_settings();
 }
 
 std::string advice_on_budget(const v1::Migration& migration, const v1::VmPolicy& policy) {

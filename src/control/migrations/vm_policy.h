@@ -10,9 +10,10 @@ inline constexpr int32_t kHighestPriority = 1000;
 
 // The stricter of each limit. `settings` has a pause budget.
 v1::Settings within_budget(v1::Settings settings, const v1::VmPolicy& policy, const v1::Overrides& overrides);
-// Brings the migration's settings and priority in line with the policy and its overrides. Once it is retuned, its
-// record no longer tells its own limits from the policy's, so none is loosened again.
+// Brings the migration's settings and priority in line with the policy and its overrides.
 void apply_policy(cluster::MigrationRecord& migration, const v1::VmPolicy& policy);
+// Gives the migration its own limits back, so that they can be changed.
+void undo_policy(cluster::MigrationRecord& migration);
 // What to add to the advice on a failure that the policy may have caused. Empty otherwise.
 std::string advice_on_budget(const v1::Migration& migration, const v1::VmPolicy& policy);
 

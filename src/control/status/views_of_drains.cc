@@ -354,7 +354,8 @@ cluster::DrainRecord Views::cut_short(const Drain& drain) const {
   for (const std::string& name : drain.hosts) {
     const Host& host = fleet_.hosts().at(name);
     for (const Vm* vm : host.vms) {
-      if (vm->owner != &host) continue;
+      const bool may_return = vm->record.fallback() == name && !drain.hosts.contains(vm->owner->name);
+      if (vm->owner != &host && !may_return && !is_arriving(*vm, host, drain)) continue;
       if (vm->record.deleting()) view.set_vms_total(view.vms_total() + 1);
       if (vm->record.deleting() || !vm->record.migration().empty())
         add_blocker(view, vm->name, host, outlasted_limit(*vm));

@@ -63,6 +63,9 @@ void DrainChecker::on_vm_record(const cluster::VmRecord& before, const cluster::
     if (!ran_its_course(drain) || !world_.records.has_cordon(after.owner(), name)) continue;
     // A failed migration leaves its VM where it was, and the drain has said that it could not move that one.
     if (before.fallback() == after.owner() && is_blocked(drain, after.name())) continue;
+    // Its time limit passed while this VM was on its way, and it has said so.
+    if (drain.out_of_time() && before.attempt().destination() == after.owner() && is_blocked(drain, after.name()))
+      continue;
     world_.log.violate("drain", "{} has come to {}, which {} has emptied", after.name(), after.owner(), name);
   }
 }
