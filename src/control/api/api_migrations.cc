@@ -212,13 +212,12 @@ void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest requ
     v1::Settings& settings = *migration.mutable_migration()->mutable_settings();
     if (vm.record.has_attempt() && loosens(request.settings(), settings))
       migration.set_loosened_in(migration.attempt());
-    if (request.has_overrides()) migration.mutable_migration()->mutable_overrides()->MergeFrom(request.overrides());
-    // So that an override gives it back its own limits.
-    apply_policy(migration, vm.record.policy());
+    undo_policy(migration);
     if (!migration.has_first_settings()) *migration.mutable_first_settings() = settings;
     settings.MergeFrom(request.settings());
     settings.DiscardUnknownFields();
     migration.set_retuned(true);
+    if (request.has_overrides()) migration.mutable_migration()->mutable_overrides()->MergeFrom(request.overrides());
     apply_policy(migration, vm.record.policy());
     if (!loosens(request.settings(), migration.migration().settings())) return absl::OkStatus();
     return refused("VM {} has a stricter budget of its own; change that with `baton vm set`, or add --override-budget",
