@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "control/api/policies.h"
 #include "control/parts.h"
 #include "control/renaming/renaming.h"
 #include "control/requests/etags.h"
@@ -110,6 +111,11 @@ absl::StatusOr<Calls::Write> plan_adopt(Parts& parts, const v1::UnrecordedVmRequ
   record.set_id((*copy)->vm_id());
   record.set_adoption(context.new_id());
   if (!vm) *record.mutable_spec() = (*copy)->spec();
+  if (!vm && (*copy)->policy().ByteSizeLong() > 0 && validate((*copy)->policy()).ok()) {
+    *record.mutable_policy() = (*copy)->policy();
+    record.mutable_policy()->DiscardUnknownFields();
+    if (record.policy().notice_ms() != 0) record.set_notice_from(context.clock.now_ms());
+  }
   if (!renamed) migration::choose_copy(record, context.store.position(), request.host());
   Calls::Write write{.names = {request.name()}, .vm_ids = {record.id()}, .about = {request.host()}};
   const Host& host = *context.fleet.host(request.host());

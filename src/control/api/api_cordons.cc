@@ -15,8 +15,6 @@ constexpr size_t kMostRemainingCordons = 1000;
 constexpr int kMostHostsNamed = 10;
 // In bytes: a role, a colon and a name.
 constexpr size_t kLongestOwner = 128;
-// Each takes one of the 128 operations that a stock etcd allows in a write.
-constexpr size_t kMostHostsChecked = 16;
 
 // A call that lifts cordons.
 struct Lift {
@@ -77,7 +75,7 @@ void lift_from(store::Transaction& transaction, const Cordon& cordon, const Name
 
   const Drain* stored = parts.context.fleet.drain(cordon.stored().drain());
   if (!stored || (is_over(stored->stored()) && cordon.joined.empty())) return;
-  Drain drain = with_joined_hosts(*stored, cordon);
+  Drain drain = with_joined_hosts(*stored, cordon, parts.context.clock.now_ms());
   if (!is_over(drain.stored()))
     drain.record = record.hosts().empty() ? parts.views.cancelled(drain) : parts.views.without_hosts(drain, hosts);
   swap_in(transaction, keys::kDrain + drain.name, drain.revision, drain.record);
@@ -103,7 +101,7 @@ absl::Status yield_to_workers(store::Transaction& transaction, const Cordon& cor
 // A cordon that reached the store just ahead of the lift would be neither lifted nor refused.
 void require_no_unseen_cordon(store::Transaction& transaction, const Names& hosts, const Fleet& fleet) {
   transaction.conditions.push_back(fleet.no_new_cordons());
-  if (hosts.size() > kMostHostsChecked) return;
+  if (hosts.size() > kMostHostsBooked) return;
   for (const auto& name : hosts) {
     const Revision booked = std::min(fleet.hosts().at(name).booking.revision, fleet.caught_up());
     transaction.conditions.push_back({.key = keys::kBooking + name, .revision = booked});
