@@ -18,5 +18,6 @@ This had been written down as a limit.
 an outage of the storage. Marks are not synced. An agent of 0.2.0 neither writes nor reads them. A rollback to before a restore is compared only with its own lineage's mark.
 
 **Test.** The script of this name, and `ClaimedHandover.NoVmStartsFromAJournalThatIsShorterThanItsMark`.
+`most-voters-miss-a-migration` required its VM to start by itself without a confirmed write. It now accepts that loss with `vm recover` first.
 
 **Cost.** One small write at a time from each host whose simulated guests write, and one more read at each start.

@@ -32,6 +32,11 @@ def main():
             c.wipe("host-0", "data")
         c.mount_store_disk("old")
         c.start("store-0", "controller-0", "host-0", *OFF)
+        is_missing = lambda: c.vm_state("db") == "MISSING"
+        if not CONTROL and wait(lambda: c.runners("db") or is_missing(), 30) and not c.runners("db"):
+            # The old disk lacks the second write.
+            assert "lacks confirmed writes" in c.ask("vm", "show", "db")["waiting_for"]
+            c.run("vm", "recover", "db")
         assert CONTROL or wait(lambda: c.runners("db"), 30), "it did not resume"
         return c.runs_twice("db", 8 if CONTROL else 30)
 
