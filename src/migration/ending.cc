@@ -21,6 +21,7 @@ peer::Abort abort_of(const cluster::Ending& ending) {
   peer::Abort abort;
   *abort.mutable_failure() = ending.failure();
   abort.set_retry(ending.retry());
+  if (ending.has_settings()) *abort.mutable_settings() = ending.settings();
   return abort;
 }
 
@@ -28,6 +29,7 @@ cluster::Ending ending_of(const peer::Abort& abort) {
   cluster::Ending ending;
   *ending.mutable_failure() = abort.failure();
   ending.set_retry(abort.retry());
+  if (abort.has_settings()) *ending.mutable_settings() = abort.settings();
   return ending;
 }
 

@@ -7,7 +7,6 @@
 #include "control/requests/paging.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
-#include "migration/allowance.h"
 
 namespace baton::control {
 namespace {
@@ -117,14 +116,15 @@ absl::Status check_names(const v1::MigrationFilter& filter, const Fleet& fleet) 
 
 // The planner may not have recorded it yet.
 bool is_failing(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {
-  const bool ended_for_good = migration.attempt() != 0 && vm.has_ending() && !may_try_again(migration, vm.ending());
-  return migration.migration().state() == v1::Migration::CLEANING_UP || migration.cancel() || ended_for_good;
+  if (migration.migration().state() == v1::Migration::CLEANING_UP || migration.cancel()) return true;
+  const cluster::Ending& ending = vm.has_attempt() ? vm.attempt().aborted() : vm.ending();
+  return migration.attempt() != 0 && !migration.judged() && ending.has_failure() && !may_try_again(migration, ending);
 }
 
-bool loosens(const v1::Settings& change, const v1::Settings& before) {
-  return change.deadline_ms() > before.deadline_ms() || change.pause_budget_ms() > before.pause_budget_ms() ||
-         change.max_throttle_percent() > before.max_throttle_percent() ||
-         from_ms(change.max_guest_loss_ms()) > migration::guest_allowance(before);
+// Its source has then ended it, even if that host cannot say so.
+bool is_out_of_time(const cluster::MigrationRecord& migration, const v1::Settings& change, const Context& context) {
+  const uint64_t deadline_ms = std::max(migration.migration().settings().deadline_ms(), change.deadline_ms());
+  return migration.has_started() && context.clock.since(migration.started().cluster_ms()) >= from_ms(deadline_ms);
 }
 
 }  // namespace
@@ -204,9 +204,12 @@ void Api::cancel_migration(const Caller& caller, v1::ChangeRequest request, Repl
 
 void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest request, Reply<v1::Migration> reply) {
   if (absl::Status status = validate(request.settings()); !status.ok()) return reply(status);
-  const auto retune = [request](cluster::MigrationRecord& migration, const Vm& vm) {
+  const auto retune = [this, request](cluster::MigrationRecord& migration, const Vm& vm) {
     if (is_failing(migration, vm.record)) {
       return refused("migration {} is cleaning up; once it has failed, start another", migration.migration().name());
+    }
+    if (is_out_of_time(migration, request.settings(), parts_.context)) {
+      return refused("migration {} is past its deadline; if it fails, start another", migration.migration().name());
     }
     if (request.settings().has_deadline_ms()) migration.clear_sent_at_default_deadline();
     v1::Settings& settings = *migration.mutable_migration()->mutable_settings();

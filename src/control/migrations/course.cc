@@ -30,6 +30,8 @@ constexpr int kMostEarlierHosts = 32;
 constexpr Duration kWellPastDeadline = 15s;
 constexpr Duration kTimeToAnswerAnOffer = 3s;
 constexpr Duration kFirstBackoff = 50ms;
+// A destination that has not cleaned up by then may be waiting for its mount or its disk, which can take any time.
+constexpr Duration kTimeToCleanUp = 1s;
 constexpr Duration kLookForRoomEvery = 250ms;
 constexpr Duration kLookForHostsEvery = 500ms;
 // A wall clock may step, and an emergency drain may begin.
@@ -69,12 +71,14 @@ class Steering {
     if (fleet_.is_dropped_by_its_drain(migration())) record().set_cancel(true);
     cancel_if_room_is_not_needed();
     if (migration().state() != v1::Migration::CLEANING_UP) apply_policy(record(), vm_.policy());
+    if (vm_.attempt().has_aborted()) return record().judged() ? void() : judge_ending(vm_.attempt().aborted());
+    if (vm_.has_attempt()) follow_first_copy();
     if (vm_.has_attempt()) withdraw_if_hopeless();
     if (vm_.has_attempt()) withdraw_if_cordoned();
     if (vm_.has_attempt()) withdraw_if_pools_differ();
     if (vm_.has_attempt() && course_.redirect) redirect();
     if (vm_.has_attempt()) return brief_attempt(record(), vm_);
-    if (record().attempt() != 0 && !record().judged()) judge_ending();
+    if (record().attempt() != 0 && !record().judged()) judge_ending(vm_.ending());
     if (has_arrived()) complete();
     if (is_finished(migration())) return;
     if (migration().state() != v1::Migration::CLEANING_UP) try_next_attempt(may_start);
@@ -82,13 +86,7 @@ class Steering {
     count_latest_attempt();
     const std::vector<std::string> unclean = unclean_hosts(record(), vm_);
     if (unclean.empty()) return finish(v1::Migration::FAILED);
-    // Their copies never ran, and never will. So the VM may move, or be deleted, while the report waits for them.
-    const auto is_absent_destination = [this](const std::string& host) {
-      return host != vm_.owner() && host != migration().source() && fleet_.unreachable_hosts().contains(host);
-    };
-    if (!std::ranges::all_of(unclean, is_absent_destination)) return;
-    record().set_released_vm(true);
-    let_go_of_vm();
+    release_vm_despite(unclean);
   }
 
   void finish_released_migration() {
@@ -167,6 +165,23 @@ class Steering {
   }
 
  private:
+  // Destinations' copies never ran, and never will. So the VM may move, or be deleted, while the report waits for them.
+  void release_vm_despite(const std::vector<std::string>& unclean) {
+    const auto is_source = [this](const auto& host) { return host == vm_.owner() || host == migration().source(); };
+    const auto is_absent = [this](const auto& host) { return fleet_.unreachable_hosts().contains(host); };
+    if (std::ranges::any_of(unclean, is_source)) return;
+    const Duration wait = until_retry(kTimeToCleanUp);
+    if (wait > 0s && !std::ranges::all_of(unclean, is_absent)) return revisit_in(wait);
+    record().set_released_vm(true);
+    let_go_of_vm();
+  }
+
+  // No wait is longer than `longest`, but a new planner may have gone on from an old reading of the clock.
+  Duration until_retry(Duration longest) {
+    const Duration wait = from_ms(record().retry_at() - std::min(record().retry_at(), context_.clock.now_ms()));
+    return wait <= longest ? wait : Duration{};
+  }
+
   Wish wish_to_migrate() {
     const Vm& vm = *fleet_.vm(vm_.name());
     const Drain* drain = fleet_.drain(migration().drain());
@@ -371,7 +386,6 @@ class Steering {
   void withdraw_if_hopeless() {
     const cluster::Attempt& attempt = vm_.attempt();
     if (attempt.state() != cluster::Attempt::OPEN) return;
-    follow_first_copy();
     const Host* source = fleet_.host(vm_.owner());
     const Host* destination = fleet_.host(attempt.destination());
     std::optional<cluster::Ending> ending = lost(source, attempt.source_run(), destination);
@@ -418,8 +432,7 @@ class Steering {
            context_.clock.since(record().retry_at()) < std::min(kTimeToAnswerAnOffer, deadline() / 4);
   }
 
-  void judge_ending() {
-    const cluster::Ending& ending = vm_.ending();
+  void judge_ending(const cluster::Ending& ending) {
     record().set_judged(true);
     count_latest_attempt();
     if (!ending.has_failure()) return complete();
@@ -437,7 +450,7 @@ class Steering {
     }
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());
     if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
-    if (is_last_word(ending)) return migration().set_state(v1::Migration::CLEANING_UP);
+    if (is_last_word(ending)) return begin_cleanup();
     const Duration wait = context_.jittered(backoff(reason));
     record().set_retry_at(context_.clock.now_ms() + to_ms(wait));
   }
@@ -467,7 +480,12 @@ class Steering {
 
   void fail_with(const v1::Failure& failure) {
     *migration().mutable_failure() = failure;
+    begin_cleanup();
+  }
+
+  void begin_cleanup() {
     migration().set_state(v1::Migration::CLEANING_UP);
+    record().set_retry_at(context_.clock.now_ms() + to_ms(kTimeToCleanUp));
   }
 
   // Whether the migration must end before another attempt.
@@ -525,10 +543,7 @@ class Steering {
       const Duration wait = wait_for_schedule(*fleet_.vm(vm_.name()), record(), context_);
       if (wait > 0s) return revisit_in(std::min(wait, kLookAtScheduleEvery));
     }
-    const uint64_t now_ms = context_.clock.now_ms();
-    const Duration until_retry = from_ms(record().retry_at() - std::min(record().retry_at(), now_ms));
-    // No backoff is longer, but a new planner may have gone on from an old reading of the clock.
-    if (until_retry > 0s && until_retry <= std::max<Duration>(2s, deadline() / 10)) return revisit_in(until_retry);
+    if (const Duration wait = until_retry(std::max<Duration>(2s, deadline() / 10)); wait > 0s) return revisit_in(wait);
     const Host* source = fleet_.host(vm_.owner());
     // The host of a stopped guest has no part in its move, and can start nothing without changing the record.
     const bool needs_source = !migration::is_powered_off(vm_);
@@ -734,7 +749,15 @@ bool may_try_again(const cluster::MigrationRecord& migration, const cluster::End
   const v1::Reason reason = ending.failure().reason();
   const bool of_settings =
       reason == v1::REASON_DEADLINE || reason == v1::REASON_STALLED || reason == v1::REASON_PAUSE_BUDGET;
-  return ending.retry() || (of_settings && migration.loosened_in() == migration.attempt());
+  const bool outdated = ending.has_settings() ? loosens(migration.migration().settings(), ending.settings())
+                                              : migration.loosened_in() == migration.attempt();
+  return ending.retry() || (of_settings && outdated);
+}
+
+bool loosens(const v1::Settings& change, const v1::Settings& before) {
+  return change.deadline_ms() > before.deadline_ms() || change.pause_budget_ms() > before.pause_budget_ms() ||
+         change.max_throttle_percent() > before.max_throttle_percent() ||
+         from_ms(change.max_guest_loss_ms()) > migration::guest_allowance(before);
 }
 
 std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {

@@ -55,7 +55,9 @@ std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration
 v1::Tally combined(const v1::Tally& earlier, const v1::Tally& latest);
 
 // Whether another attempt might not end as the migration's latest did. Its hosts may have judged that one by settings
-// that an operator had already loosened.
+// that had already been loosened.
 bool may_try_again(const cluster::MigrationRecord& migration, const cluster::Ending& ending);
+// Whether any field that `change` has allows more than `before` did.
+bool loosens(const v1::Settings& change, const v1::Settings& before);
 
 }  // namespace baton::control

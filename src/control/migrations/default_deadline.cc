@@ -12,6 +12,8 @@ constexpr Rate kUsualLink{10e9 / 8};
 constexpr Rate kSlowestPath = Rate::of(1_MiB, 1s);
 // Later rounds take up to twice the first, and a livelock must be told from them by half the deadline.
 constexpr int kFirstCopies = 3;
+// Attempts that fail again and again get no more time once they have sent this many copies together.
+constexpr uint64_t kMostCopiesInAll = 3;
 // A source reports its progress twice in this long.
 constexpr Duration kLookEvery = 1s;
 
@@ -19,6 +21,19 @@ constexpr Duration kLookEvery = 1s;
 Duration deadline_at(Rate rate, const Vm& vm) {
   const Duration time = std::chrono::ceil<std::chrono::seconds>((kFirstCopies + 1) * rate.time_for(vm.size));
   return std::clamp(time, kShortestDefaultDeadline, kLongestDeadline);
+}
+
+// Zero pages are never sent, so only the source can tell. The bytes stand in for the word of an older one.
+bool first_copy_is_over(const v1::Progress& progress) {
+  return (progress.has_first_copy_for_ms() && progress.first_copy_for_ms() == 0) ||
+         progress.tally().sent_bytes() >= progress.total_bytes();
+}
+
+// As an age of the migration.
+Duration first_copy_began(const v1::Progress& progress) {
+  if (!progress.has_first_copy_for_ms()) return {};
+  const uint64_t began_ms = progress.at_ms() - std::min(progress.first_copy_for_ms(), progress.at_ms());
+  return from_ms(std::min(began_ms, to_ms(kLongestDeadline)));
 }
 
 }  // namespace
@@ -51,11 +66,14 @@ std::optional<Duration> extend_default_deadline(cluster::MigrationRecord& migrat
   if (progress.attempt() != vm.record.attempt().number()) return kLookEvery;
   const uint64_t sent = migration.earlier().sent_bytes() + progress.tally().sent_bytes();
   if (sent <= migration.sent_at_default_deadline() || progress.total_bytes() == 0) return kLookEvery;
-  if (sent >= progress.total_bytes()) return std::nullopt;
+  if (first_copy_is_over(progress) || sent / kMostCopiesInAll >= progress.total_bytes()) return std::nullopt;
+  const Duration began = first_copy_began(progress);
+  if (const Duration due = began + (deadline - began) / kFirstCopies; age < due) return due - age;
 
   const Duration longer = std::chrono::ceil<std::chrono::seconds>(2 * kFirstCopies * age);
   settings.set_deadline_ms(to_ms(std::min(longer, longest)));
   migration.set_sent_at_default_deadline(sent);
+  // Only for a source of an older version, whose ending will not say whether it had heard of this.
   migration.set_loosened_in(migration.attempt());
   return age;
 }

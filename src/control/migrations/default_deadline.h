@@ -2,7 +2,8 @@
 //
 // It begins as a guess from the size, which holds even if no controller runs. What the path really carries shows only
 // later, since caps, other migrations and the destination all have a say. So for as long as the first copy of the
-// state is moving, the deadline stays at three to six times the time that the copy has taken.
+// state is moving, the deadline stays at three to six times the time that the copy has taken. A later attempt makes a
+// first copy too, and is measured against the time that was left when it began.
 #pragma once
 
 #include "control/state/fleet.h"
@@ -20,7 +21,7 @@ Duration longest_default_deadline(const Vm& vm);
 // Gives a migration that has no deadline the default.
 void set_default_deadline(cluster::MigrationRecord& migration, const Vm& vm, const Fleet& fleet);
 
-// Extends a default deadline if that is due, given what the migration's open attempt has reported. Returns how soon to
+// Extends a default deadline if that is due, given what the migration's attempt has reported. Returns how soon to
 // ask again, if ever.
 std::optional<Duration> extend_default_deadline(cluster::MigrationRecord& migration, const Vm& vm,
                                                 const v1::Progress& progress, Duration age);

@@ -61,10 +61,11 @@ bool Convergence::advance(const Situation& situation, bool armed, bool may_pause
     stand_by(*awaits_arming_since_, situation, demand, actions);
     return false;
   }
-  // A throttle is of no use while nothing may be sent.
-  kept_quiet_since_ = situation.flow.kept_quiet ? kept_quiet_since_.value_or(situation.now) : std::optional<Time>{};
-  if (kept_quiet_since_) {
-    stand_by(*kept_quiet_since_, situation, demand, actions);
+  // A throttle is of no use while nothing may be sent, or the destination could not take the VM.
+  const bool held_up = situation.flow.kept_quiet || waits_for_destination(situation);
+  held_up_since_ = held_up ? held_up_since_.value_or(situation.now) : std::optional<Time>{};
+  if (held_up_since_) {
+    stand_by(*held_up_since_, situation, demand, actions);
     return false;
   }
   gaps_.observe(situation, may_pause);
@@ -104,8 +105,15 @@ bool Convergence::advance(const Situation& situation, bool armed, bool may_pause
   const uint32_t throttle = std::max(rounds_.throttle(), calming);
   if (throttle > 0 && !armed) awaits_arming_since_ = situation.now;
   set_throttle(situation, armed ? throttle : 0, actions);
+  demand.watches_destination = throttle_ > 0;
   demand.lead = situation.devices.lead(situation.now);
   return ready;
+}
+
+// To lift a throttle undoes what it has gained. So one that could not be repeated stays on, in case the wait is short.
+bool Convergence::waits_for_destination(const Situation& situation) const {
+  const Duration left = situation.limits.allowance_for_throttling() - situation.guest_lost;
+  return situation.flow.destination_is_held_up && (throttle_ == 0 || left >= guest_lost_ - lost_before_throttle_);
 }
 
 // If that takes long, other VMs may need the link, and what was seen of the regrowths goes out of date.
@@ -174,6 +182,7 @@ void Convergence::set_throttle(const Situation& situation, uint32_t percent, Act
   const Limits& limits = situation.limits;
   const Time counted_to = std::exchange(throttle_counted_to_, now);
   guest_lost_ += scaled(std::clamp(throttle_ends_, counted_to, now) - counted_to, throttle_ / 100.0);
+  if (throttle_ == 0) lost_before_throttle_ = guest_lost_;
 
   const Duration until_deadline = limits.deadline - situation.age;
   const Duration left = std::min(limits.allowance_for_throttling() - limits.lost_earlier - guest_lost_, until_deadline);

@@ -17,7 +17,8 @@ class Convergence {
  public:
   Convergence(AttemptNumber attempt, uint64_t seed) : attempt_(attempt), rounds_(attempt), reserver_(seed) {}
 
-  // True when, answers aside, it is time to pause. `may_pause`: the source has nothing else to wait for.
+  // True when, answers aside, it is time to pause. `armed`: the store and the shared storage allow a pause.
+  // `may_pause`: the source has nothing else to wait for either.
   bool advance(const Situation& situation, bool armed, bool may_pause, Demand& demand, Actions& actions);
   // It would throttle the guest, but that is of no use until the VM may pause. It does nothing more until then.
   bool awaits_arming() const { return awaits_arming_since_.has_value(); }
@@ -41,6 +42,7 @@ class Convergence {
   Duration guest_lost() const { return guest_lost_; }
 
  private:
+  bool waits_for_destination(const Situation& situation) const;
   void stand_by(Time since, const Situation& situation, Demand& demand, Actions& actions);
   bool reservation_is_ready(const Situation& situation, Hold hold) const;
   void watch_for_stall(const Situation& situation, bool converged);
@@ -62,13 +64,15 @@ class Convergence {
   Time link_idle_since_{};
   std::optional<Time> too_far_since_;
   std::optional<Time> awaits_arming_since_;
-  std::optional<Time> kept_quiet_since_;
+  std::optional<Time> held_up_since_;
 
   uint32_t throttle_ = 0;
   Time throttle_counted_to_{};
   // When the VM's process will lift it by itself.
   Time throttle_ends_{};
   Duration guest_lost_{};
+  // What that was when the throttle last went on.
+  Duration lost_before_throttle_{};
 };
 
 }  // namespace baton::migration

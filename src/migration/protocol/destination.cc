@@ -237,6 +237,12 @@ Time Destination::watch_takeover(Time now, Actions& actions) {
   return kNever;
 }
 
+bool Destination::probe_process(Actions& actions) {
+  if (unanswered_pings_ > 0) return false;
+  if (stage_ == Stage::kReceiving && !in_pause()) ping(actions);
+  return true;
+}
+
 void Destination::ping(Actions& actions) {
   ++unanswered_pings_;
   actions.to_vm(attempt_).mutable_ping();

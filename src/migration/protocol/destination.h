@@ -58,6 +58,8 @@ class Destination {
   void on_turn(Time now, Duration queue, Actions& actions);
   // Nothing that the host's other sources have sent is still on its way.
   void on_quiet(Time now, Actions& actions);
+  // For a source that throttles its guest. False if the VM's process has yet to answer the last such probe.
+  bool probe_process(Actions& actions);
   // Gives the copy up for good, unless it has been granted.
   void drop(cluster::Ending ending, Actions& actions);
   void on_process_lost(const std::string& trouble, Actions& actions);

@@ -40,7 +40,8 @@ Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queu
       queue_left_at_(queue_left_at),
       undone_earlier_(record.attempt().earlier().pauses_undone()),
       only_destination_(record.attempt().only_destination()),
-      limits_(limits_of(record.attempt().settings())),
+      settings_(record.attempt().settings()),
+      limits_(limits_of(settings_)),
       devices_(record.spec()),
       convergence_(attempt_, host.seed + std::hash<std::string>{}(migration_)) {
   receiver_.set_host(destination_.value);
@@ -324,7 +325,8 @@ void Source::on_gave_up(Time now, Actions& actions) {
 }
 
 void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions& actions) {
-  const Duration budget_in_hand = std::exchange(limits_, limits_of(attempt.settings())).pause_budget;
+  settings_ = attempt.settings();
+  const Duration budget_in_hand = std::exchange(limits_, limits_of(settings_)).pause_budget;
   operators_budget_ = limits_.pause_budget;
   shortest_deadline_ = std::min(shortest_deadline_, limits_.deadline);
   if (stage_ >= Stage::kPausing) limits_.pause_budget = budget_in_hand;
@@ -385,6 +387,7 @@ void Source::end(cluster::Ending ending, Actions& actions) {
   }
   stage_ = Stage::kRenouncing;
   demand_ = {};
+  *ending.mutable_settings() = settings_;
   v1::Failure& failure = *ending.mutable_failure();
   if (limits_.allowance <= operators_budget_ && failure.advice().starts_with("allow a ") &&
       failure.reason() != v1::REASON_DEADLINE) {
@@ -433,6 +436,8 @@ v1::Progress Source::report(Time now) {
   progress.set_total_bytes(state_size_.count());
   // Nothing has been counted until the first round, and an attempt may end without one.
   progress.set_left_bytes((flow_.round == 0 ? state_size_ : situation.left()).count());
+  const Duration running_for = std::max<Duration>(now - std::min(began_, now), 1ms);
+  progress.set_first_copy_for_ms(flow_.first_copy_sent || stage_ > Stage::kPrecopy ? 0 : to_ms(running_for));
   progress.set_memory_bytes_left(flow_.memory_left.count());
   progress.set_bytes_per_s(flow_.pause_rate.in(1s).count());
   progress.set_predicted_pause_us(streaming() ? to_us(situation.predicted_pause()) : 0);
@@ -464,7 +469,12 @@ std::string Source::waiting_for(const Situation& situation) const {
   }
   if (!claim_obstacle_.empty()) return claim_obstacle_;
   if (claim_is_too_slow_) return describe_slow_claim();
-  if (convergence_.awaits_arming()) return "waiting for the store to record the attempt before the guest is throttled";
+  if (convergence_.awaits_arming()) {
+    return armed_ ? "waiting for the shared storage to record the claim before the guest is throttled"
+                  : "waiting for the store to record the attempt before the guest is throttled";
+  }
+  if (flow_.destination_is_held_up)
+    return fmt::format("waiting for {}, where the agent, the VM's process or the mount is silent", destination_.value);
   if (std::string obstacle = convergence_.obstacle(situation); !obstacle.empty()) return obstacle;
   if (awaits_voters_) return "waiting for most of the store's voters to hear of the attempt; see `baton cluster show`";
   if (!armed_) return "waiting for the store to record the attempt before the first pause";

@@ -160,11 +160,13 @@ class Source {
   HostName destination_;
   Bytes state_size_;
   Time queue_left_at_;
+  Time began_ = kNever;
   uint32_t undone_earlier_;
   // What the guest lost in earlier attempts. The record lacks what an agent did not live to report, or reported late.
   Duration lost_by_record_{};
   Duration lost_by_process_{};
   bool only_destination_;
+  v1::Settings settings_;
   // A pause has the budget that it began with, which is less than the operator's if the guest may lose no more.
   Limits limits_;
   Duration operators_budget_{};

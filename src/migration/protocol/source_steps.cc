@@ -45,6 +45,7 @@ cluster::Ending never_connected(const HostName& destination) {
 }  // namespace
 
 Time Source::advance(Time now, const Flow& flow, Actions& actions) {
+  began_ = std::min(began_, now);
   if (interrupted()) return await_link(situation(now), actions);
   if (streaming()) {
     flow_ = flow;
@@ -153,9 +154,10 @@ Time Source::await_link(const Situation& situation, Actions& actions) {
 Time Source::precopy(const Situation& situation, Actions& actions) {
   const Time next_tick = host_.next_tick(situation.now);
   if (flow_.round == 0 && situation.now < due()) return next_tick;
-  const bool may_pause = armed_ && claimed_ && situation.now >= no_pause_before_ && !situation.waits_for_cap() &&
-                         situation.has_time_to_stop();
-  const bool converged = convergence_.advance(situation, armed_, may_pause, demand_, actions);
+  const bool is_put_off = situation.now < no_pause_before_;
+  const bool is_cleared = armed_ && claimed_ && !(claim_is_too_slow_ && is_put_off);
+  const bool may_pause = is_cleared && !is_put_off && !situation.waits_for_cap() && situation.has_time_to_stop();
+  const bool converged = convergence_.advance(situation, is_cleared, may_pause, demand_, actions);
   std::optional<cluster::Ending> verdict = legacy_verdict();
   if (!verdict) verdict = convergence_.verdict(situation);
   const bool is_late = verdict && verdict->failure().reason() == v1::REASON_DEADLINE;
@@ -288,6 +290,7 @@ void Source::pause(const Situation& situation, Actions& actions) {
   regrew_in_pause_.clear();
   tally_.set_predicted_pause_us(to_us(situation.predicted_pause()));
   demand_.urgency = Urgency::kPaused;
+  demand_.watches_destination = false;
   demand_.pause_transfer = situation.time_to_send(situation.left());
   demand_.pause_size = situation.left();
   demand_.stop_time = devices_.stop_time();

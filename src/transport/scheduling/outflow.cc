@@ -37,6 +37,7 @@ void Outflow::on_status(const vm::DeviceStatus& status) {
   unread_ -= stream.unread;
   stream.unread = believable ? Bytes{status.initial_bytes() + status.dirty_bytes()} : Bytes{};
   unread_ += stream.unread;
+  if (believable && !stream.first_copy_end) stream.first_copy_end = stream.read + stream.unread.count();
   stream.initial_pending = believable && status.initial_bytes() > 0;
   if (believable && status.regrew()) stream.latest_initial = Bytes{status.initial_bytes()};
   if (believable && !stream.initial_pending && !stream.first_batch_end) stream.first_batch_end = stream.read;
@@ -205,10 +206,16 @@ Bytes Outflow::round_left() const {
 
 bool Outflow::round_sent() const {
   const auto done = [&](const Stream& stream) {
-    return demand_.to_the_end ? stream.ended && stream.sent == stream.read
-                              : !stream.in_round && stream.sent >= stream.round_end;
+    return demand_.to_the_end ? stream.ended && stream.sent == stream.read : stream.round_sent();
   };
   return round_ > 0 && memory_.round_left().none() && std::ranges::all_of(streams_, done);
+}
+
+bool Outflow::first_copy_sent() const {
+  const auto done = [](const Stream& stream) {
+    return stream.round_sent() || stream.sent >= stream.first_copy_end.value_or(UINT64_MAX);
+  };
+  return round_ > 1 || (round_ == 1 && memory_.round_left().none() && std::ranges::all_of(streams_, done));
 }
 
 void Outflow::sample_writes(Time now, Duration every) {
@@ -221,6 +228,7 @@ void Outflow::sample_writes(Time now, Duration every) {
 void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
   flow.round = round_;
   flow.round_sent = round_sent();
+  flow.first_copy_sent = first_copy_sent();
   flow.has_work = has_work(Scope::kEverything);
   flow.read_is_overdue = read_is_overdue_;
   const auto landed = [](const Stream& stream) { return stream.landed >= stream.round_end; };

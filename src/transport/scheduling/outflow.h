@@ -74,6 +74,8 @@ class Outflow {
     // What has been read up to here is initial state, or stands in front of some.
     uint64_t initial_end = 0;
     std::optional<uint64_t> first_batch_end;
+    // Where one copy of all its state ends, by its first estimate.
+    std::optional<uint64_t> first_copy_end;
     // This round reads it up to about here. Empty until the round's first read says how much is dirty.
     std::optional<uint64_t> round_end;
     Bytes unread;
@@ -84,6 +86,8 @@ class Outflow {
     bool ended = false;
     // The kind of read that is out, if any.
     std::optional<Scope> reading;
+
+    bool round_sent() const { return !in_round && sent >= round_end; }
   };
 
   void on_status(const vm::DeviceStatus& status);
@@ -94,6 +98,7 @@ class Outflow {
   bool wants_read(const Stream& stream, Scope scope) const;
   uint64_t sendable(const Stream& stream, Scope scope) const;
   bool round_sent() const;
+  bool first_copy_sent() const;
   void sample_writes(Time now, Duration every);
 
   hypervisor::DirtyLog& memory_;

@@ -35,6 +35,8 @@ constexpr Bytes kLargestBurst = 384_KiB;
 // pings.
 constexpr int kLongTrip = 8;
 constexpr int kPingInPauseEvery = 5;
+// By default the first of these is then 100 ms old, or two round trips. A host that is only busy answers sooner.
+constexpr uint32_t kQuestionsToHoldUp = 5;
 
 migration::Constraint constraint_of(const cluster::Traffic& traffic) {
   using enum migration::Constraint;
@@ -210,6 +212,7 @@ void Scheduler::on_quiet(Time now, LinkId link, const peer::Quiet& quiet) {
 }
 
 void Scheduler::on_pong(Time now, LinkId link, Time pinged_at, const peer::Ping& pong) {
+  if (pong.stamp() == 0) return on_destinations_answer(link, pong);
   Route& route = routes_.at(link);
   Path& path = route.path;
   path.on_pong(now - pinged_at, pong.has_answered_at() ? route.return_queue.on_answer(now, pong.answered_at()) : 0s);
@@ -278,6 +281,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.latest_trip = path.latest_trip();
   flow.held_back = entry->held_back;
   flow.kept_quiet = entry->held_back && entry->kept_quiet;
+  flow.destination_is_held_up = entry->questions >= kQuestionsToHoldUp;
   flow.path_failed_a_pause = entry->route->failed_a_pause;
   flow.host_rate = rate();
   flow.constraint = constraint_of(traffic());
@@ -316,7 +320,7 @@ Time Scheduler::pump(Time now, bool controller_listens, Duration lateness) {
   for (const auto& entry : entries_) {
     if (std::exchange(entry->was_held_back, entry->held_back) && !entry->held_back) stirred_.push_back(entry->vm);
   }
-  Time due = std::min({reservation_.due(), tend_pauses(now), watch_queues(now)});
+  Time due = std::min({reservation_.due(), tend_pauses(now), watch_queues(now), watch_destinations(now)});
   for (const Claim& claim : chosen) {
     if (claim.urgency == claim.entry->route->urgency) prepare(now, claim, routes);
     serve(now, claim);
@@ -453,6 +457,43 @@ Time Scheduler::watch_queues(Time now) {
     due = std::min(due, ping_every(now, *entry, every));
   }
   return due;
+}
+
+// A throttle spends a guest's whole allowance long before a silent link counts as down. Questions are counted, and not
+// time, so that a spell in which this host stood still is not held against the other.
+Time Scheduler::watch_destinations(Time now) {
+  Time due = kNever;
+  for (const auto& entry : entries_) {
+    if (!entry->outflow.demand().watches_destination) {
+      entry->questions = 0;
+      continue;
+    }
+    Route& route = *entry->route;
+    if (now >= route.next_question) {
+      route.next_question = now + std::max(tuning_.tick, route.path.round_trip()) / 2;
+      ask_destination(entry->link);
+    }
+    due = std::min(due, route.next_question);
+  }
+  return due;
+}
+
+// This ping has no stamp, since the estimates of a path are made for far fewer samples.
+void Scheduler::ask_destination(LinkId link) {
+  peer::Frame frame;
+  for (const auto& entry : entries_) {
+    if (entry->link != link || !entry->outflow.demand().watches_destination) continue;
+    frame.mutable_ping()->add_watched(entry->vm.value);
+    if (++entry->questions == kQuestionsToHoldUp) stirred_.push_back(entry->vm);
+  }
+  peers_.send(link, frame);
+}
+
+void Scheduler::on_destinations_answer(LinkId link, const peer::Ping& pong) {
+  for (const auto& entry : entries_) {
+    if (entry->link != link || std::ranges::count(pong.held_up(), entry->vm.value) > 0) continue;
+    if (std::exchange(entry->questions, 0) >= kQuestionsToHoldUp) stirred_.push_back(entry->vm);
+  }
 }
 
 // Returns when the next is due.

@@ -71,6 +71,8 @@ class Scheduler {
     // Its peer understands peer::Chunk.number.
     bool takes_repeats = false;
     Time pinged_at{};
+    // See watch_destinations.
+    Time next_question{};
     // Its shortest round trip.
     Duration distance = Duration::max();
     ReturnQueue return_queue;
@@ -112,6 +114,8 @@ class Scheduler {
     Time paused_at = kNever;
     bool pause_is_behind = false;
     bool warmed_up = false;
+    // See watch_destinations. Since the destination last said that it could take the VM.
+    uint32_t questions = 0;
 
     // What it will have sent by the end of its round.
     Bytes cost() const { return outflow.sent() + outflow.round_left(); }
@@ -140,6 +144,9 @@ class Scheduler {
   void warm_up(Time now, Entry& entry);
   Time tend_pauses(Time now);
   Time watch_queues(Time now);
+  Time watch_destinations(Time now);
+  void ask_destination(LinkId link);
+  void on_destinations_answer(LinkId link, const peer::Ping& pong);
   Time ping_every(Time now, const Entry& entry, Duration period);
   void watch_pause(Time now, Entry& entry) const;
   void count_waits(Time now);
