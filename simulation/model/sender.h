@@ -36,6 +36,7 @@ class Sender final : public handover::Sender {
   void read(const vm::Read& read) override;
   void throttle(uint32_t percent) override { guest_.throttle(percent); }
   void resume() override { guest_.run("resume"); }
+  void suspend() override { guest_.stop({}); }
   void save() override;
   std::optional<vm::Stopped> saved() override;
 

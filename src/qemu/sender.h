@@ -42,6 +42,7 @@ class Sender final : public handover::Sender {
   void read(const vm::Read& read) override;
   void throttle(uint32_t percent) override;
   void resume() override;
+  void suspend() override { machine_.stop(); }
   void save() override;
   std::optional<vm::Stopped> saved() override;
   void prepare_to_stop() override;

@@ -26,6 +26,7 @@ class WholeSender final : public handover::Sender {
   void read(const vm::Read& read) override { both(&Sender::read, read); }
   void throttle(uint32_t percent) override { both(&Sender::throttle, percent); }
   void resume() override { both(&Sender::resume); }
+  void suspend() override { both(&Sender::suspend); }
   void save() override { both(&Sender::save); }
   std::optional<vm::Stopped> saved() override;
 

@@ -1,7 +1,6 @@
 // A host's link, shared equally among its migrations' connections and its tenants' flows.
 #include "transport/scheduling/contention.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace baton::transport {
@@ -103,7 +102,6 @@ TEST_F(ContentionTest, TenantsThatVanishBehindAQueueAreLeftRoomForAFewSeconds) {
   }
 }
 
-// Expected to fail: it takes nearly 7 s, which is among the README's known issues.
 TEST_F(ContentionTest, TenantsThatCutTheirDemandHoldTheHostBackOnlyForSeconds) {
   send(0, 1);
   double least = 1;
@@ -116,7 +114,7 @@ TEST_F(ContentionTest, TenantsThatCutTheirDemandHoldTheHostBackOnlyForSeconds) {
     contention.on_queue(own < 0.7 ? 0ms : 6ms);
     send(own, 0.3);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(least, 0.6), "least");
+  EXPECT_GT(least, 0.6);
 }
 
 TEST_F(ContentionTest, TenantsThatCutTheirDemandByOverHalfHoldTheHostBackOnlyForSeconds) {

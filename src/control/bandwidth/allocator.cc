@@ -32,6 +32,8 @@ constexpr double kLeftOverByAWholeOne = 0.02;
 constexpr double kReservedWeightUnderACap = 2;
 // A host may exceed its share but not its part of a cap, and the last VMs of a drain have deadlines too.
 constexpr double kLeastWeightUnderACap = 0.2;
+// Scales the weight of a host whose part gains it nothing. A rack of those still leaves one other host half of a cap.
+constexpr double kWeightOfNoGain = 1.0 / 32;
 // A host that has sent little keeps this much of an equal part of a cap, since it cannot ask for more at once.
 constexpr double kLeastOfAnEqualPart = 0.25;
 // Measured rates are rough, so reservations may add up to a little more than the capacity.
@@ -80,6 +82,10 @@ Rate demand_of(const cluster::Traffic& traffic) {
   constexpr Rate kLeast = Rate::of(64_KiB, 1s);
   if (traffic.limit() == cluster::Traffic::CAP || traffic.bytes_per_s() == 0) return kUnlimited;
   return std::max(kLeast, Rate{kRoomToGrow * rate_of(traffic.bytes_per_s()).bytes_per_s});
+}
+
+double weight_under_a_cap(double weight, const cluster::Traffic& traffic) {
+  return traffic.gains_nothing() ? weight * kWeightOfNoGain : weight;
 }
 
 Rate payload_of(Rate on_the_wire) {
@@ -177,7 +183,7 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     if (needs_room) unreserved -= reserved[i].bytes_per_s / std::max(capacity, reserved[i]).bytes_per_s;
     // A host that the network holds back may only be losing to its neighbours, so it keeps its whole share.
     for_shares.push_back({weight, reserved[i].known() ? Rate{} : idle ? std::min(most, demand) : most});
-    const double under_cap = std::max(weight, kLeastWeightUnderACap);
+    const double under_cap = weight_under_a_cap(std::max(weight, kLeastWeightUnderACap), sender.traffic);
     for_caps.push_back(reserved[i].known()
                            ? RateClaim{under_cap * kReservedWeightUnderACap, most}
                            : RateClaim{under_cap, std::min(most, std::max(silent ? Rate{} : demand, least_of_cap))});
@@ -242,9 +248,27 @@ BandwidthAllocator::DrainPart BandwidthAllocator::drain_part(const Host& host) c
     const bool is_recent = given && given->lapses_at - kWeightLasts > context_.now() - kPartIsTrustedFor;
     if (is_recent && given->as_of >= drain->revision) continue;
     const Rate whole = payload_of(Fleet::drain_cap(*drain));
-    part.cap = lower(part.cap, {whole.bytes_per_s / static_cast<double>(drain->hosts.size())});
+    if (!whole.known()) continue;
+    const size_t hosts = drain->hosts.size() + hosts_making_room_for(*drain);
+    part.cap = lower(part.cap, {whole.bytes_per_s / static_cast<double>(hosts)});
   }
   return part;
+}
+
+size_t BandwidthAllocator::hosts_making_room_for(const Drain& drain) const {
+  const Fleet& fleet = context_.fleet;
+  if (context_.now() >= room_makers_stale_at_) {
+    room_makers_stale_at_ = context_.now() + kTick;
+    room_makers_.clear();
+    for (const std::string& name : fleet.unfinished_migrations()) {
+      const v1::Migration& migration = fleet.migration(name)->stored();
+      const Host* source = migration.makes_room_for().empty() ? nullptr : fleet.host(migration.source());
+      if (!source || source->cordoned()) continue;
+      for (const Drain* served : drains_served_by(*source, fleet)) room_makers_[served->name].insert(source->name);
+    }
+  }
+  const Names* hosts = find(room_makers_, drain.name);
+  return hosts ? hosts->size() : 0;
 }
 
 // A host that is not attached here may be sending under another controller, so an equal part is set aside for it.

@@ -25,6 +25,8 @@ struct RateClaim {
 std::vector<Rate> divide(Rate total, std::span<const RateClaim> claims);
 // What a host could use, going by what it last sent. It leaves room for that to grow.
 Rate demand_of(const cluster::Traffic& traffic);
+// For a host's part of a cap, which unlike a share it cannot exceed.
+double weight_under_a_cap(double weight, const cluster::Traffic& traffic);
 // The state that fits a capacity or a cap, which count packets' headers too.
 Rate payload_of(Rate on_the_wire);
 
@@ -78,6 +80,7 @@ class BandwidthAllocator {
   void allocate(const std::string& name, Rack& rack);
   std::vector<Rate> grant_reservations(const std::vector<Sender*>& senders, Rack& rack, Rate capacity) const;
   DrainPart drain_part(const Host& host) const;
+  size_t hosts_making_room_for(const Drain& drain) const;
   Rate own_cap(const Host& host) const;
   Rate local_part_of_cap(const std::string& rack) const;
   void update(Sender& sender, const cluster::Allowance& allowance);
@@ -88,6 +91,9 @@ class BandwidthAllocator {
   // Those that have a sender.
   std::map<std::string, Rack> racks_;
   std::map<std::string, DrainPart> drain_parts_;
+  // By drain. Counting them visits every migration, so it is done only when needed, and once for each tick.
+  mutable std::map<std::string, Names> room_makers_;
+  mutable Time room_makers_stale_at_{};
   Alarm tick_;
   Alarm caps_changed_;
 };

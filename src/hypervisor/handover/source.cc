@@ -9,6 +9,7 @@ namespace baton::handover {
 namespace {
 
 constexpr uint32_t kMostThrottlePercent = 99;
+constexpr const char* kClaimIsLost = "the guest is suspended, since another process holds the VM's claim";
 
 // Beside the time that resuming takes, the watchdog has to be scheduled, which takes a while on a busy host.
 Duration watchdog_margin(Duration budget) {
@@ -33,6 +34,7 @@ void Source::on_command(const vm::Command& command) {
   check_watchdog();
   if (command.has_begin_precopy()) return on_begin_precopy(command.attempt(), command.begin_precopy());
   if (command.has_renounce()) return on_renounce(command.attempt());
+  if (command.has_suspend()) return on_suspend(command.suspend());
   if (phase_ == Phase::kIdle || command.attempt() != attempt_) return;
   if (command.has_throttle()) return on_throttle(command.throttle(), time_after(now(), command.throttle_for_us()));
   if (command.has_pause()) deadline_ = time_after(now(), command.pause().until_deadline_us());
@@ -112,6 +114,7 @@ void Source::carry_out(const vm::Command& command) {
 
 void Source::on_begin_precopy(uint64_t attempt, const vm::BeginPrecopy& begin) {
   if (given_up() || attempt <= newest_attempt()) return;
+  if (standing_.suspended()) return refuse_attempt(attempt);
   end_attempt();
   attempt_ = attempt;
   enter(Phase::kPrecopy);
@@ -251,6 +254,25 @@ void Source::on_reinstate() {
   vm::Event event;
   *event.mutable_running() = standing_;
   tell(std::move(event));
+}
+
+void Source::on_suspend(bool suspend) {
+  if (given_up() || suspend == standing_.suspended()) return;
+  if (tracking()) fail_attempt(kClaimIsLost);
+  standing_.set_suspended(suspend);
+  continuation_ = suspend ? &Source::finish_suspending : nullptr;
+  suspend ? sender_.suspend() : sender_.close();
+}
+
+void Source::finish_suspending() {
+  sender_.on_stopped();
+}
+
+void Source::refuse_attempt(uint64_t attempt) {
+  vm::Event event;
+  event.set_failed(kClaimIsLost);
+  event.set_remedy("see \"A VM waits for its claim\" in the runbook");
+  outbox_.tell(attempt, std::move(event));
 }
 
 void Source::on_agent_lost() {

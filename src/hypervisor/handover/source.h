@@ -65,6 +65,9 @@ class Source {
   void on_give_up(const vm::GiveUp& give_up);
   void on_renounce(uint64_t attempt);
   void on_reinstate();
+  void on_suspend(bool suspend);
+  void finish_suspending();
+  void refuse_attempt(uint64_t attempt);
 
   void check_watchdog();
   void resume();

@@ -100,7 +100,7 @@ void Contention::leave_half(double own, double others, bool gone, bool link_is_f
   shortfall_ = std::clamp(shortfall_ + lacking, 0.0, kLargestShortfall);
   if (crowded && own > others) {
     for_half_ = {std::max(own / kTooMuch, uncrowded_ / 2) / kWithHeaders};
-  } else if (gone || for_half_.bytes_per_s > 2 * own) {
+  } else if (gone || (!crowded && calm_reviews_ == kCalmReviewsToBeSure) || for_half_.bytes_per_s > 2 * own) {
     for_half_ = {};
   } else if (!crowded && shortfall_ == 0) {
     for_half_.bytes_per_s *= kStep;

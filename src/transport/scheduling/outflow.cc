@@ -39,6 +39,8 @@ void Outflow::on_status(const vm::DeviceStatus& status) {
   unread_ += stream.unread;
   if (believable && !stream.first_copy_end) stream.first_copy_end = stream.read + stream.unread.count();
   stream.initial_pending = believable && status.initial_bytes() > 0;
+  stream.unread_initial = believable ? Bytes{status.initial_bytes()} : Bytes{};
+  regrew_ |= believable && status.regrew();
   if (believable && status.regrew()) stream.latest_initial = Bytes{status.initial_bytes()};
   if (believable && !stream.initial_pending && !stream.first_batch_end) stream.first_batch_end = stream.read;
   if (!status.read()) return;
@@ -94,8 +96,22 @@ void Outflow::watch_for_flood() {
     behind |= stream.initial_pending || stream.sent < stream.initial_end;
   }
   // Memory does not count, since initial state may be kept waiting until most of that has gone.
-  if (!behind) initial_when_caught_up_ = initial_sent_;
+  if (!behind) {
+    initial_when_caught_up_ = initial_sent_;
+    losing_ground_.on_caught_up();
+  }
   flooding_ = initial_sent_ - initial_when_caught_up_ > once * kTimesOver || initial_sent_ > once * kTimesOverInAll;
+}
+
+void Outflow::watch_regrowths(Time now) {
+  if (std::exchange(regrew_, false)) {
+    Bytes pending;
+    for (const Stream& stream : streams_)
+      pending += stream.unread_initial + (Bytes{stream.initial_end} - Bytes{stream.sent});
+    // While its devices wait for its memory, that is what it gains.
+    if (!devices_held_) losing_ground_.on_regrowth(now, pending);
+  }
+  gains_nothing_ = losing_ground_.yields(now);
 }
 
 void Outflow::refresh() {

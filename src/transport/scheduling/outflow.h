@@ -7,6 +7,7 @@
 
 #include "hypervisor/hypervisor.h"
 #include "migration/flow.h"
+#include "transport/scheduling/losing_ground.h"
 #include "transport/scheduling/unconfirmed_chunks.h"
 
 namespace baton::transport {
@@ -57,6 +58,9 @@ class Outflow {
   bool has_bytes_in_flight() const;
   // It has sent its initial state several times over without once catching up with it, or many times over in all.
   bool flooding() const { return flooding_; }
+  // Call after `on_devices`. See losing_ground.h.
+  void watch_regrowths(Time now);
+  bool gains_nothing() const { return gains_nothing_; }
   // Fills in the fields that are about the attempt rather than its path.
   void describe(Time now, Duration tick, migration::Flow& flow);
 
@@ -79,6 +83,7 @@ class Outflow {
     // This round reads it up to about here. Empty until the round's first read says how much is dirty.
     std::optional<uint64_t> round_end;
     Bytes unread;
+    Bytes unread_initial;
     // As estimated when it last regrew. An earlier estimate may have been wild.
     Bytes latest_initial;
     bool in_round = false;
@@ -122,6 +127,10 @@ class Outflow {
   // What that was when it last had no initial state to send.
   Bytes initial_when_caught_up_;
   bool flooding_ = false;
+  // Since the last `watch_regrowths`.
+  bool regrew_ = false;
+  LosingGround losing_ground_;
+  bool gains_nothing_ = false;
   uint64_t memory_chunks_ = 0;
   uint64_t memory_in_flight_ = 0;
   Bytes dirtied_;

@@ -253,6 +253,8 @@ cluster::Traffic Scheduler::traffic() const {
   if (least_trip_ != Duration::max()) traffic.set_least_trip_us(to_us(least_trip_));
   traffic.set_reservation(reservation_.number());
   traffic.set_reserved_bytes_per_s(reservation_.worth().in(1s).count());
+  const auto gains_nothing = [](const auto& entry) { return entry->outflow.gains_nothing(); };
+  traffic.set_gains_nothing(!entries_.empty() && std::ranges::all_of(entries_, gains_nothing));
   return traffic;
 }
 
@@ -308,6 +310,7 @@ Time Scheduler::pump(Time now, bool controller_listens, Duration lateness) {
   if (!entries_.empty() && contention_.review_is_due(now)) review_contention(now);
   for (const auto& entry : entries_) {
     entry->outflow.watch_reads(now, 2 * tuning_.tick);
+    entry->outflow.watch_regrowths(now);
     watch_pause(now, *entry);
     warm_up(now, *entry);
   }
