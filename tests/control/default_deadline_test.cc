@@ -50,5 +50,27 @@ TEST_F(DefaultDeadlineTest, GivesWayToAnOperatorsForGood) {
   EXPECT_EQ(deadline_of("vm"), 90s);
 }
 
+TEST_F(DefaultDeadlineTest, FollowsAnAttemptThatIsArmed) {
+  add_vm("vm", "a", vm_spec(1_GiB));
+  migrate("vm");
+  arm("vm");
+  report_sent(100_MiB);
+  wait(45s);
+  EXPECT_NEAR(to_seconds(deadline_of("vm")), 240, 6);
+}
+
+TEST_F(DefaultDeadlineTest, FollowsALaterAttemptThoughAnEarlierOneSentEverything) {
+  add_vm("vm", "a", vm_spec(1_GiB));
+  migrate("vm");
+  wait(30s);
+  host("a").change("vm", cluster::Change::CLOSE, parse<cluster::Ending>("retry: true tally { sent_bytes: 1100000000 }"));
+  wait(1s);
+  report_progress("vm", "total_bytes: 1073741824 tally { sent_bytes: 1000 } at_ms: 31000 first_copy_for_ms: 1000");
+  wait(25s);
+  EXPECT_EQ(deadline_of("vm"), 2min);
+  wait(10s);
+  EXPECT_NEAR(to_seconds(deadline_of("vm")), 360, 6);
+}
+
 }  // namespace
 }  // namespace baton::control

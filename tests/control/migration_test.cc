@@ -372,5 +372,58 @@ TEST_F(Rig, TheFleetsLimitKeepsMigrationsQueuedWithoutSpendingTheirDeadline) {
   EXPECT_EQ(migration(second).state(), Migration::COMPLETED);
 }
 
+TEST_F(MigrationTest, ItReleasesItsVmWhileItWaitsForADestinationThatIsUpAndCannotCleanUp) {
+  const std::string first = migrate("vm", "destination: 'b'");
+  host("b").releases = false;
+  fail("vm", v1::REASON_STALLED, /*retry=*/false);
+  wait(1500ms);
+  const std::string second = migrate("vm");
+  complete("vm");
+  EXPECT_EQ(record("vm").owner(), "c");
+  EXPECT_EQ(migration(second).state(), Migration::COMPLETED);
+  EXPECT_EQ(migration(first).state(), Migration::CLEANING_UP);
+}
+
+TEST_F(MigrationTest, AnAbortIsRecordedBeforeItsHostsCanCloseTheAttempt) {
+  const std::string name = migrate("vm");
+  arm("vm");
+  host("a").change("vm", Change::ABORT, parse<cluster::Ending>("failure { reason: REASON_STALLED }"));
+  wait(5s);
+  EXPECT_EQ(migration(name).state(), Migration::CLEANING_UP);
+  EXPECT_THAT(migration(name).waiting_for(), HasSubstr("waiting for a and " + destination()));
+  EXPECT_EQ(record("vm").migration(), name);
+  EXPECT_THAT(call(&Api::update_migration, named(name) + "settings { deadline_ms: 600000 }"),
+              Fails(absl::StatusCode::kFailedPrecondition));
+  // An agent that has restarted no longer knows why the attempt ended.
+  fail("vm", v1::REASON_PEER_LOST, /*retry=*/true);
+  wait(1s);
+  EXPECT_EQ(migration(name).state(), Migration::FAILED);
+  EXPECT_EQ(migration(name).failure().reason(), v1::REASON_STALLED);
+}
+
+TEST_F(MigrationTest, PastItsDeadlineItTakesOnlySettingsThatGiveItMoreTime) {
+  const std::string name = migrate("vm", "settings { deadline_ms: 5000 }");
+  arm("vm");
+  wait(7s);
+  for (const std::string settings : {"settings { pause_budget_ms: 1000 }", "settings { deadline_ms: 6000 }"})
+    EXPECT_THAT(call(&Api::update_migration, named(name) + settings), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_TRUE(call(&Api::update_migration, named(name) + "settings { deadline_ms: 60000 }").ok());
+}
+
+TEST_F(MigrationTest, LooserSettingsBringAnotherAttemptOnlyIfTheSourceHadNotHeardOfThem) {
+  const std::string name = migrate("vm");
+  auto stalled = parse<cluster::Ending>("failure { reason: REASON_STALLED }");
+  for (const bool has_heard : {false, true}) {
+    const v1::Settings before = migration(name).settings();
+    const std::string looser = fmt::format("settings {{ pause_budget_ms: {} }}", 2 * before.pause_budget_ms());
+    const v1::Settings after = call(&Api::update_migration, named(name) + looser).value().settings();
+    *stalled.mutable_settings() = has_heard ? after : before;
+    host("a").change("vm", Change::CLOSE, stalled);
+    wait(1s);
+    EXPECT_EQ(migration(name).state(), has_heard ? Migration::FAILED : Migration::RUNNING);
+    EXPECT_EQ(migration(name).attempts(), 2);
+  }
+}
+
 }  // namespace
 }  // namespace baton::control

@@ -153,5 +153,17 @@ TEST_F(SlowBackend, AGrantedGuestOutlivesItsAgentThoughItHasYetToRun) {
   EXPECT_TRUE(handover.on_agent_lost());
 }
 
+TEST_F(SlowBackend, ASuspendedGuestStaysStoppedWhateverBecomesOfItsAgent) {
+  begin_precopy();
+  EXPECT_THAT(send("suspend: true"), ElementsAre("failed", "close()", "stop()"));
+  finish_work();
+  EXPECT_TRUE(handover.on_agent_lost());
+  handover.on_command(parse<vm::Command>("attempt: 2 begin_precopy {}"));
+  handover.on_command(parse<vm::Command>("attempt: 2 renounce {}"));
+  EXPECT_THAT(after(1h), ElementsAre("failed", "renounced"));
+  EXPECT_TRUE(handover.standing().suspended());
+  EXPECT_THAT(send("suspend: false"), ElementsAre("close()"));
+}
+
 }  // namespace
 }  // namespace baton::handover

@@ -111,5 +111,43 @@ TEST(ClaimedHandover, ACopyWhoseDestinationClaimedAloneAndDiedIsDroppedAndTheVmR
   EXPECT_THAT(host.recovered(5), ElementsAre("launch", "vm start"));
 }
 
+TEST(ClaimedHandover, AFailureThatIsFinalReachesTheStoreWhileTheStorageHangs) {
+  Script host{"b"};
+  reach_prepared(host);
+  host.peer("abort { failure { reason: REASON_DEADLINE } settings { deadline_ms: 5000 } }");
+  EXPECT_THAT(host.vm_exits(), ElementsAre("store ABORT"));
+  EXPECT_EQ(host.ending().settings().deadline_ms(), 5000);
+  host.attempt_is("ARMED", "aborted {}");
+  EXPECT_THAT(host.wait(1s), IsEmpty());
+  EXPECT_THAT(storage_returns(host), ElementsAre("store REFUSE"));
+}
+
+TEST(ClaimedHandover, ARunningCopyIsSuspendedWhileALaterOneHoldsTheClaim) {
+  Script host{"a", /*adopted=*/true};
+  claim_on_b(host);
+  EXPECT_THAT(host.vm("found { epoch: 5 }"), testing::Contains("vm suspend"));
+  EXPECT_TRUE(host.command().suspend());
+  EXPECT_THAT(host.record_is("owner: 'a' epoch: 5"), ElementsAre("store STOPPED"));
+  EXPECT_THAT(process_ends_on_b(host), testing::Contains("vm suspend"));
+  EXPECT_FALSE(host.command().suspend());
+}
+
+TEST(ClaimedHandover, ASuspendedCopyThatNoRecordNamesDoesNotTakeTheClaimBack) {
+  Script host{"a", /*adopted=*/true};
+  claim_on_b(host);
+  host.vm("found { epoch: 5 suspended: true }");
+  EXPECT_THAT(process_ends_on_b(host), ElementsAre("store LOOK"));
+  EXPECT_FALSE(host.files().contains("vms/vm/2"));
+}
+
+TEST(ClaimedHandover, ACopyIsNotSuspendedForAClaimFromItsOwnPast) {
+  for (const std::string standing : {"epoch: 6 arrived_by: 3", "epoch: 8 arrived_by: 5"}) {
+    Script host{"a", /*adopted=*/true};
+    claim_on_b(host);
+    EXPECT_THAT(host.vm("found { " + standing + " }"), ElementsAre("store LOOK"));
+    EXPECT_THAT(host.custody().claim_obstacle().why(), HasSubstr("host b holds the claim"));
+  }
+}
+
 }  // namespace
 }  // namespace baton::migration

@@ -761,6 +761,8 @@ bool loosens(const v1::Settings& change, const v1::Settings& before) {
 }
 
 std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {
+  if (vm.attempt().has_aborted() && vm.attempt().migration() == migration.migration().name())
+    return {vm.owner(), vm.attempt().destination()};
   const uint64_t attempts = migration.migration().attempts();
   std::vector<std::string> hosts;
   // Its attempts are the `attempts` up to its latest. An older leftover is an earlier migration's, and a newer a later

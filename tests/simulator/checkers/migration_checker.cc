@@ -80,6 +80,8 @@ MigrationChecker::MigrationChecker(World& world) : world_(world) {
 }
 
 void MigrationChecker::on_stop(const Place& place, const model::Snapshot& /*state*/, AttemptNumber attempt) {
+  // The copy has lost its claim, which is for the ClaimChecker to judge.
+  if (attempt.value == 0) return;
   const v1::VmSpec& spec = world_.records.vms.at(place.vm.value).spec();
   pauses_[place.vm] = {attempt, world_.now(), hypervisor::stop_time(spec), hypervisor::resume_time(spec)};
   const std::string& name = attempts_.at({place.vm, attempt}).migration;

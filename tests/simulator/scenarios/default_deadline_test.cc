@@ -67,5 +67,26 @@ TEST(DefaultDeadline, NeverReplacesOneThatWasGiven) {
   EXPECT_EQ(migration.settings().deadline_ms(), 120'000);
 }
 
+const std::string kLivelockedDevice = R"(
+    devices { count: 1 model: "a1" initial_bytes: 100000 can_regrow: true
+              behaviour { load_ms: 900 regrow { bytes: 20000 chance: 1 every_ms: 100 device_driven: true } } })";
+
+TEST(DefaultDeadline, IsNotExtendedForZeroPagesThatAreNeverSent) {
+  Stage stage(one_vm("memory_bytes: 1000000000 behaviour { zero_fraction: 0.9 }" + kLivelockedDevice, Rate{1e8}),
+              /*seed=*/1);
+  const v1::Migration migration = move(stage);
+  EXPECT_EQ(migration.failure().reason(), v1::REASON_STALLED);
+  EXPECT_EQ(migration.settings().deadline_ms(), 120'000);
+}
+
+TEST(DefaultDeadline, GivesALivelockNoSecondAttemptForHavingBeenExtended) {
+  Stage stage(one_vm("memory_bytes: 250000000" + kLivelockedDevice, Rate::of(5_MiB, 1s)), /*seed=*/1);
+  const v1::Migration migration = move(stage);
+  EXPECT_EQ(migration.failure().reason(), v1::REASON_STALLED);
+  EXPECT_GT(migration.settings().deadline_ms(), 120'000);
+  EXPECT_EQ(migration.attempts(), 1);
+  EXPECT_LE(time_taken(migration), from_ms(migration.settings().deadline_ms()) / 2);
+}
+
 }  // namespace
 }  // namespace baton::simulator

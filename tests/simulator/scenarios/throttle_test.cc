@@ -1,0 +1,64 @@
+// A guest is throttled only while that can lead to a pause, so a passing fault does not use up its allowance.
+#include <gtest/gtest.h>
+
+#include "tests/simulator/scenarios/stage.h"
+#include "tests/support/text_format.h"
+
+namespace baton::simulator {
+namespace {
+
+// The first device needs a short throttle. The second one's load keeps the attempt from being armed at once.
+constexpr const char* kRegrowing = R"(
+    memory_bytes: 4000000
+    devices { count: 1 model: "a1" initial_bytes: 100000 can_regrow: true
+              behaviour { load_ms: 100 regrow { bytes: 100000 chance: 1 every_ms: 90 } } }
+    devices { count: 1 model: "a1" initial_bytes: 100000 behaviour { load_ms: 2000 } })";
+
+enum class From { kPrecopy, kThrottle };
+
+void expect_to_move_despite(const std::function<Executor&(World&)>& frozen, From from, Duration length) {
+  Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
+  scenario.fleet.hosts.resize(2, {.link = Rate{100e6}});
+  scenario.settings.set_deadline_ms(40'000);
+  scenario.add_vm(host_name(0), {}).spec = parse<v1::VmSpec>(kRegrowing);
+  Stage stage(scenario, /*seed=*/1);
+  World& world = stage.world;
+  stage.people.migrate(vm_name(0), host_name(1));
+  world.run_for(500ms);
+  const auto is_throttled = [&] { return world.hosts[0].vms().find(vm_name(0))->throttle_percent() > 0; };
+  ASSERT_TRUE(from == From::kPrecopy || world.run_until(is_throttled, 20s));
+  frozen(world).hold();
+  world.run_for(length);
+  frozen(world).release();
+  stage.run_until_migrations_finish(60s);
+  stage.expect_completed(1);
+}
+
+TEST(Throttle, WaitsForTheSourcesStorage) {
+  const auto mount = [](World& world) -> Executor& { return world.hosts[0].storage().server(); };
+  expect_to_move_despite(mount, From::kPrecopy, 8s);
+}
+
+TEST(Throttle, WaitsForTheDestinationsStorage) {
+  const auto mount = [](World& world) -> Executor& { return world.hosts[1].storage().server(); };
+  expect_to_move_despite(mount, From::kThrottle, 3s);
+}
+
+TEST(Throttle, WaitsForTheDestinationsAgent) {
+  const auto agent = [](World& world) -> Executor& { return world.hosts[1].agent_executor(); };
+  for (const Duration length : {300ms, 1000ms, 2500ms, 4000ms}) {
+    SCOPED_TRACE(to_string(length));
+    expect_to_move_despite(agent, From::kThrottle, length);
+  }
+}
+
+TEST(Throttle, WaitsForTheDestinationsProcess) {
+  const auto process = [](World& world) -> Executor& { return world.hosts[1].vm_executor(); };
+  for (const Duration length : {300ms, 1000ms, 2500ms, 4000ms}) {
+    SCOPED_TRACE(to_string(length));
+    expect_to_move_despite(process, From::kThrottle, length);
+  }
+}
+
+}  // namespace
+}  // namespace baton::simulator
