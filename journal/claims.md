@@ -19,7 +19,7 @@ that a restore does not touch.
 These choices within the third were reasoned, not measured:
 
 - **The agent holds the claims, not the VM's process.** So every kind of VM gets them, and so does a process that was started by 0.1.0.
-  The price is that a running copy whose claim is refused cannot be stopped, only kept from confirming writes and from moving.
+  The price is that a running copy [is paused](bugs/refused-copy-runs-on.md) only once its agent has read the claim.
 - **The folder is the VM's name, not its id.** Otherwise a name that a restored store gives out again would run twice.
 - **The source claims for both once the record is armed.** At `Accept` it would overlap more of precopy. But a crash of the source would then
   wait for the destination, where today a controller withdraws the attempt. After arming, a recovery waits for the destination anyway, and the

@@ -11,8 +11,8 @@ answer from a cache. None of that may stop an agent, stretch a pause or run a VM
 | `baton-disk`, one system call at a time | Not built. A claim would take about ten round trips, each with two wake-ups on a busy host |
 | `baton-disk`, one whole call at a time | Chosen. Up to eight for each agent, started when needed and ended after 5 idle seconds |
 
-A call has no time limit. Killing a process that hangs in FUSE or on a frozen disk frees nothing, so a limit would only pile processes up.
-The price: if eight calls hang on a mount that is then replaced, the agent must be restarted.
+A call first had no time limit, since killing a process that hangs in FUSE or on a frozen disk may free nothing. But then
+[a call outlived a mount that was replaced](bugs/hung-call-outlives-its-mount.md). The limit is now 20 s, and doubles with every eight processes that will not die.
 
 Each call opens the folder, checks the cluster's id through that descriptor, and closes it. So a remount needs no restart.
 

@@ -53,6 +53,7 @@ void Node::hang_up(SessionId session) {
 }
 
 void Node::gossip(const std::string& address, const cluster::Gossip& gossip) {
+  if (gossip_is_lost) return;
   for (Node& node : rig.nodes) {
     if (node.name == address) node.at(now() + kTrip, [&node, gossip] { node.controller.on_gossip(gossip); });
   }

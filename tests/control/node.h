@@ -32,6 +32,7 @@ class Node : public model::Scheduler, Clock, Network, Observer {
   const std::unique_ptr<simulator::MemoryStore::Client> store;
   // How far its wall clock is ahead.
   Duration wall_error{};
+  bool gossip_is_lost = false;
   Controller controller;
 
  private:

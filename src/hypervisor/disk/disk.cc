@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <sstream>
 #include <thread>
@@ -21,6 +22,8 @@ namespace fs = std::filesystem;
 constexpr const char* kLockFile = ".locks";
 constexpr Bytes kLargestSmallFile = 1_MiB;
 
+std::atomic<size_t> processes_left_behind = 0;
+
 // The same in every version. It is below the bytes of process_locks.h, and two files that share one only take turns.
 uint64_t byte_for(const fs::path& file) {
   constexpr uint64_t kPrime = 1'000'000'007;
@@ -34,6 +37,16 @@ fs::path program() {
 }
 
 }  // namespace
+
+void Disk::set_limit(Duration limit) {
+  limit_ = limit;
+  const timeval time{.tv_sec = limit / 1s, .tv_usec = limit % 1s / 1us};
+  if (socket_) ::setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &time, sizeof time);
+}
+
+size_t Disk::left_behind() {
+  return processes_left_behind;
+}
 
 bool Disk::with_lock(const fs::path& file, const std::function<bool()>& job, bool is_long) {
   const auto lock = [&] {
@@ -112,8 +125,7 @@ bool Disk::start() {
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) return false;
   socket_ = Descriptor{ends[0]};
   const Descriptor theirs{ends[1]};
-  const timeval limit{.tv_sec = limit_ / 1s, .tv_usec = limit_ % 1s / 1us};
-  ::setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit);
+  set_limit(limit_);
   try {
     process_ = spawn({.path = program(), .descriptors = {theirs.get()}});
   } catch (const std::system_error& error) {
@@ -127,7 +139,11 @@ void Disk::lose() {
   if (process_ == 0) return;
   ::kill(process_, SIGKILL);
   try {
-    std::thread([process = std::exchange(process_, 0)] { ::waitpid(process, nullptr, 0); }).detach();
+    std::thread([process = std::exchange(process_, 0)] {
+      ++processes_left_behind;
+      ::waitpid(process, nullptr, 0);
+      --processes_left_behind;
+    }).detach();
   } catch (const std::system_error&) {
     // The machine is out of threads, so it stays a zombie.
   }

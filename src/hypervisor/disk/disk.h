@@ -29,6 +29,10 @@ class Disk {
   explicit Disk(Duration limit = {}) : limit_(limit) {}
   ~Disk() { lose(); }
 
+  void set_limit(Duration limit);
+  // The processes that this program has killed, and that have yet to end.
+  static size_t left_behind();
+
   // Waits until no other process holds the lock for `file`, and holds it for the job. Every change to a file needs it.
   // A full disk may have only one lock for all its files. A job that `is_long` then fails instead of taking it.
   bool with_lock(const std::filesystem::path& file, const std::function<bool()>& job, bool is_long = false);
@@ -63,7 +67,7 @@ class Disk {
   void lose();
   void throw_if_lost() const;
 
-  const Duration limit_;
+  Duration limit_;
   Descriptor socket_;
   pid_t process_ = 0;
   // Why the process was lost, as an errno.

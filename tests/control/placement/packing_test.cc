@@ -112,6 +112,22 @@ TEST_F(PackingTest, TheMovesThatMakeRoomShareTheirDrainsCap) {
   EXPECT_LE(cleared.allowance.cap_bytes_per_s() + host("also").allowance.cap_bytes_per_s(), kCap);
 }
 
+TEST_F(PackingTest, TheyShareItWhileAControllerDoesNotHearThePlannerToo) {
+  scatter_the_room();
+  planner().gossip_is_lost = true;
+  wait(3s);
+  constexpr uint64_t kCap = 10'000'000;
+  start_drain(fmt::format("{} limits {{ cap_bytes_per_s: {} }}", kFrom, kCap));
+  ASSERT_THAT(moves_for("from-vm0"), testing::Not(testing::IsEmpty()));
+  PuppetHost& cleared = host(moves_for("from-vm0")[0].source());
+  for (Node& node : nodes) {
+    for (PuppetHost* each : {&cleared, &host("from")}) each->call(node);
+    wait(1s);
+    EXPECT_NE(cleared.allowance.cap_bytes_per_s(), 0);
+    EXPECT_LE(cleared.allowance.cap_bytes_per_s() + host("from").allowance.cap_bytes_per_s(), kCap);
+  }
+}
+
 TEST_F(PackingTest, AVmThatAsksForNoticeIsNotMovedAside) {
   scatter_the_room();
   for (const char* vm : {"x-vm0", "y-vm0"})

@@ -144,5 +144,25 @@ TEST_F(FolderStorageTest, AnswersNothingOnceDestroyed) {
   task();
 }
 
+TEST_F(FolderStorageTest, CallsThatHangOnAMountGoOnOnceItIsReplaced) {
+  constexpr size_t kCalls = 12;
+  const auto fifo = root_ / "file";
+  ASSERT_EQ(::mkfifo(fifo.c_str(), 0600), 0);
+  FolderStorage storage{root_, post(), /*patience=*/200ms};
+  storage.set_cluster(ClusterId{"ours"});
+  size_t answers = 0;
+  const Storage::Done read_until_answered = [&](const Result& result) {
+    result.status == kAbsent ? void(++answers) : storage.read("file", read_until_answered);
+  };
+  for (size_t i = 0; i < kCalls; ++i) storage.read("file", read_until_answered);
+  // This returns once a call has opened the pipe, which it then reads for ever.
+  const std::ofstream silent(fifo);
+  fs::rename(root_, scratch_.path() / "old");
+  mount("ours");
+  while (answers < kCalls && io_.run_one_for(1min) > 0) {
+  }
+  EXPECT_EQ(answers, kCalls);
+}
+
 }  // namespace
 }  // namespace baton::storage
