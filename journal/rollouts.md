@@ -208,4 +208,4 @@ the rollout is unfinished. The trial has not been changed; `trial.cc` shows what
 - Hosts whose VMs fail to move are blocked, not failed, so a cause that stops every migration does not halt a rollout. It goes on to disturb each VM once.
 - A voter of the store can be ready before another host has taken its vote, if it has no VMs. That costs time if most voters are in one window.
 - A rollout's limits and settings cannot be changed once it has started, and its reserve is not kept by pool or device model.
-- A drain of over 4,096 VMs does not empty whole hosts first. While a controller does not hear the planner, a host that makes room gets a part of the cap on top of the others'.
+- A drain of over 4,096 VMs does not empty whole hosts first.

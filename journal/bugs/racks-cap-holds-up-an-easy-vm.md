@@ -23,5 +23,8 @@ An independent test of drains then found that any device which regrows at over h
 regrowth, so it could never catch up: a move of 14 s failed at its deadline. A higher threshold only moves that trap, so the change is undone.
 `rack-cap-starves-a-vm-that-is-catching-up` guards against it.
 
-**Open.** The same test found the first bug on the real system, under a drain's cap: `storms-starve-an-easy-vm-under-a-drains-cap`. A fix has to give such hosts turns at a whole part,
-or a smaller part for a limited time, so that one which can converge still does.
+**Fix.** The same test found the first bug on the real system, under a drain's cap: `storms-starve-an-easy-vm-under-a-drains-cap`. What tells the two kinds of VM apart is not how much
+they have sent, but whether what is left falls. An attempt that has no less left after eight regrowths and a second gains nothing from its part. A host with only such attempts
+has a 32nd of its weight under either kind of cap, for 8 s. It is judged again only after it has had its whole part back, so the cut cannot keep itself going.
+
+**Cost.** A storm that will pass falls further behind meanwhile, if another host can use the cap.

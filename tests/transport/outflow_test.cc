@@ -81,5 +81,34 @@ TEST(Outflow, AReadThatIsNotAnsweredStopsCountingAsWork) {
   EXPECT_TRUE(outflow.has_work(kScope));
 }
 
+// A device regrows by 1 MB every 100 ms, while `sent` goes out in that time.
+struct Regrowing {
+  void run(Duration time, Bytes sent) {
+    for (const Time end = now + time; now < end; now += 100ms)
+      ground.on_regrowth(now, pending = pending + Bytes{1'000'000} - sent);
+  }
+  Time now = Time{} + 1h;
+  Bytes pending{50'000'000};
+  LosingGround ground;
+};
+
+TEST(LosingGround, AnAttemptThatGainsEvenALittleNeverYields) {
+  Regrowing attempt;
+  for (int second = 0; second < 60; ++second) {
+    attempt.run(1s, Bytes{1'010'000});
+    ASSERT_FALSE(attempt.ground.yields(attempt.now));
+  }
+}
+
+TEST(LosingGround, WhatIsLostByYieldingIsNoReasonToYieldAgain) {
+  Regrowing attempt;
+  attempt.run(2s, Bytes{900'000});
+  ASSERT_TRUE(attempt.ground.yields(attempt.now));
+  attempt.run(9s, Bytes{10'000});
+  EXPECT_FALSE(attempt.ground.yields(attempt.now));
+  attempt.run(5s, Bytes{1'010'000});
+  EXPECT_FALSE(attempt.ground.yields(attempt.now));
+}
+
 }  // namespace
 }  // namespace baton::transport

@@ -5,6 +5,8 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <csignal>
+#include <fstream>
 #include <future>
 
 #include "storage/folder/folder.h"
@@ -144,24 +146,25 @@ TEST_F(FolderStorageTest, AnswersNothingOnceDestroyed) {
   task();
 }
 
-TEST_F(FolderStorageTest, CallsThatHangOnAMountGoOnOnceItIsReplaced) {
-  constexpr size_t kCalls = 12;
-  const auto fifo = root_ / "file";
-  ASSERT_EQ(::mkfifo(fifo.c_str(), 0600), 0);
-  FolderStorage storage{root_, post(), /*patience=*/200ms};
-  storage.set_cluster(ClusterId{"ours"});
-  size_t answers = 0;
-  const Storage::Done read_until_answered = [&](const Result& result) {
-    result.status == kAbsent ? void(++answers) : storage.read("file", read_until_answered);
+TEST_F(FolderStorageTest, ACallThatHangsIsMadeAgainByAnotherProcess) {
+  FolderStorage storage{root_, post(), /*patience=*/1s};
+  bool answered = false;
+  const Storage::Done on_answer = [&](const Result& result) {
+    answered = result.status == kOk;
+    if (!answered) storage.read(kClusterIdFile, on_answer);
   };
-  for (size_t i = 0; i < kCalls; ++i) storage.read("file", read_until_answered);
-  // This returns once a call has opened the pipe, which it then reads for ever.
-  const std::ofstream silent(fifo);
-  fs::rename(root_, scratch_.path() / "old");
-  mount("ours");
-  while (answers < kCalls && io_.run_one_for(1min) > 0) {
+  const auto reads = [&] {
+    on_answer({});
+    while (!answered && io_.run_one_for(std::chrono::minutes{1}) > 0) {
+    }
+    return answered;
+  };
+  ASSERT_TRUE(reads());
+  for (const auto& thread : fs::directory_iterator("/proc/self/task")) {
+    std::ifstream children(thread.path() / "children");
+    for (pid_t child = 0; children >> child;) ::kill(child, SIGSTOP);
   }
-  EXPECT_EQ(answers, kCalls);
+  EXPECT_TRUE(reads());
 }
 
 }  // namespace
