@@ -80,6 +80,9 @@ class Guest:
         """Has the shell on its console put a request to baton-guest. Waits for both to have started."""
         return eventually(lambda: self._try_to_ask(request, host), f"{self.name} to answer {request}")
 
+    def answers(self):
+        return bool(self._try_to_ask("stat", None))
+
     def type(self, command):
         """Its shell must have started."""
         self.cluster.run("vm", "console", self.name, input=f"{command}\n")

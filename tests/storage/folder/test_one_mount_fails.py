@@ -163,3 +163,13 @@ def test_a_deletion_that_waits_for_the_storage_says_so(cluster, fail_mount, faul
         cluster.start_only("host-1")
         await_reason(cluster)
     eventually(lambda: not cluster.listing(), "the deletion", SOON_S)
+
+
+def test_a_mount_that_hangs_for_good_can_be_replaced_under_a_running_agent(cluster, fail_mount, tmp_path):
+    create(cluster, "db", "host-1")
+    with fail_mount("hung"):
+        os.kill(int((cluster.dir / "host-1/run/db/lock").read_text()), signal.SIGKILL)
+        await_reason(cluster)
+        (tmp_path / "link").symlink_to(cluster.dir / "storage")
+        (tmp_path / "link").replace(tmp_path / "mount")
+        eventually(lambda: cluster.ask_guest("host-1", "db", "write 2 222") == "ok", "db to run again", 2 * SOON_S)
