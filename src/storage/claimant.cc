@@ -100,6 +100,16 @@ bool Claimant::settled() const {
   return need_ == Need::kNothing || need_ == Need::kInquire || holds_alone() || obstacle_.has_claimed_by();
 }
 
+bool Claimant::is_overtaken() const {
+  // Its host may have been renamed, and an agent that writes no claims leaves an earlier one standing.
+  const auto is_its_past = [this](const Holder& holder) {
+    const bool is_related = holder.vm_id() == process_->vm_id() && holder.lineage() == process_->lineage();
+    return looks_alike(holder, *process_) || (is_related && holder.epoch() < process_->epoch());
+  };
+  return process_ && obstacle_.has_claimed_by() && !newest_.holders().empty() &&
+         std::ranges::none_of(newest_.holders(), is_its_past);
+}
+
 bool Claimant::has_heard_lately(Time now) const {
   return read_at_ > now - 2 * kReadAgainAfter;
 }

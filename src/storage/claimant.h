@@ -65,6 +65,8 @@ class Claimant {
   bool has_heard_lately(Time now) const;
   // The copy cannot resume: its successor has ended, and ran the VM or may have.
   bool is_stale() const { return stale_; }
+  // The process has been refused, and the newest claim is neither for this copy nor for one that it descends from.
+  bool is_overtaken() const;
   bool has_inquired() const { return need_ == Need::kInquire && is_met(); }
   // Once it has: the process of the newest claim whose guest switched itself off, or null.
   const claims::Holder* powered_off() const;

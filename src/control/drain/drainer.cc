@@ -308,8 +308,12 @@ void Drainer::add_weights(const Drain& drain, double scale, Weights& weights) co
     return std::max(scale * source.bytes_left().real() / most.real(), kLeastWeight);
   };
   std::vector<RateClaim> claims;
+  const auto add_claim = [&](const std::string& host, double weight) {
+    const cluster::Traffic& traffic = helpers_.reports.of_host(host).traffic;
+    claims.push_back({weight_under_a_cap(weight, traffic), demand_of(traffic)});
+  };
   for (const auto& [host, source] : job.sources) {
-    if (source.sending) claims.push_back({weight_of(source), demand_of(helpers_.reports.of_host(host).traffic)});
+    if (source.sending) add_claim(host, weight_of(source));
   }
   const Rate cap = payload_of(Fleet::drain_cap(drain));
   // The moves that make room are under the cap too.
@@ -317,11 +321,11 @@ void Drainer::add_weights(const Drain& drain, double scale, Weights& weights) co
   for (const auto& [host, source] : job.sources) {
     if (cap.known()) clearing.insert(source.clearing.begin(), source.clearing.end());
   }
-  for (const std::string& host : clearing) claims.push_back({1, demand_of(helpers_.reports.of_host(host).traffic)});
+  for (const std::string& host : clearing) add_claim(host, 1);
   const std::vector<Rate> caps = divide(cap, claims);
   // A host should have its weight before its first attempt, unless most hosts will not be sending for a long time.
   const bool ahead = job.sources.size() <= context_.options.fleet_limit || cap.known();
-  const Rate to_start_with{cap.bytes_per_s / static_cast<double>(job.sources.size())};
+  const Rate to_start_with{cap.bytes_per_s / static_cast<double>(job.sources.size() + clearing.size())};
   // A controller that does not hear the planner gives each of its hosts an equal part.
   const bool may_differ = helpers_.membership.is_heard_by_all();
   const auto give = [&](const std::string& host, double share, Rate part) {

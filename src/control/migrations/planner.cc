@@ -115,6 +115,7 @@ void Planner::on_host(const Host& host) {
 }
 
 void Planner::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  if (!released_.empty() && !before.leftovers().empty()) released_alarm_.ring_soon();
   if (vm) return review_soon(vm->name);
   revisits_.erase(before.name());
   stop_waiting_for_limit(before.name());

@@ -205,7 +205,7 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   // The VM must not be listed as running meanwhile.
   if (wish && wish->kind() == Change::POWERED_OFF && awaits_claim(*wish) && !claim_.obstacle().why().empty())
     wish = change(Change::STOPPED, 0);
-  if (wish && awaits_claim(*wish)) wish.reset();
+  if (wish && awaits_claim(*wish)) wish = notice_of(*wish);
   if (!wish) wish = report_start();
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
 

@@ -118,6 +118,8 @@ class Custody {
   void recognize(const vm::Standing& standing);
   bool has_unrecorded_stop() const;
   bool awaits_claim(const Change& change) const;
+  Wish notice_of(Change waiting) const;
+  void follow_claim(Actions& actions);
 
   Wish start_once_claimed(Actions& actions);
   void abandon_start();

@@ -13,6 +13,7 @@ Time Custody::advance_claim(Time now, Actions& actions) {
   const Need need = claim_needed();
   const bool has_successor = need == Need::kShare || need == Need::kResume || need == Need::kResumeIfNeverRun;
   const Time due = claim_.advance(now, need, has_successor ? successor() : claims::Holder{});
+  follow_claim(actions);
   const cluster::ClaimObstacle& obstacle = claim_.obstacle();
   if (obstacle.why() == noted_obstacle_) return due;
   noted_obstacle_ = obstacle.why();
@@ -44,6 +45,8 @@ Need Custody::claim_needed() const {
         hypervisor::is_real_guest(record().spec()) && may_have_run_elsewhere(record(), standing_.gave_up_to());
     return needs_proof ? Need::kResumeIfNeverRun : Need::kResume;
   }
+  // It would otherwise take the claim back whenever the copy that the records name was restarted.
+  if (standing_.suspended() && !owns() && !host_.name.is(record().attempt().destination())) return Need::kNothing;
   // Until the source is over, the process may have given up without the agent having heard.
   return source_ && source_->wants_claim() ? Need::kShare : Need::kRun;
 }
@@ -118,6 +121,25 @@ bool Custody::awaits_claim(const Change& change) const {
     default:
       return false;
   }
+}
+
+// A migration that has failed must not be shown as running, and take new settings, for as long as the storage is away.
+Custody::Wish Custody::notice_of(Change waiting) const {
+  const bool ends_attempt = waiting.kind() == Change::CLOSE || waiting.kind() == Change::REFUSE;
+  const bool is_news = record().attempt().state() == cluster::Attempt::ARMED && !record().attempt().has_aborted();
+  if (!ends_attempt || waiting.ending().retry() || !is_news) return std::nullopt;
+  waiting.set_kind(Change::ABORT);
+  return waiting;
+}
+
+// After a false fence. The copy is kept, since it may be the one that an operator wants.
+void Custody::follow_claim(Actions& actions) {
+  if (!runs()) return;
+  const bool suspend = standing_.suspended() ? !owns() || !claim_.holds_alone() : claim_.is_overtaken();
+  if (suspend == standing_.suspended()) return;
+  standing_.set_suspended(suspend);
+  actions.note(suspend ? "copy_suspended" : "copy_resumed", claim_.obstacle().why());
+  actions.to_vm({}).set_suspend(suspend);
 }
 
 Custody::Wish Custody::start_once_claimed(Actions& actions) {

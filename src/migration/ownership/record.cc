@@ -42,13 +42,24 @@ void end_attempt(VmRecord& record, Ending ending) {
 // A peer's words are copied to the migration and to its drain's blockers, and each of those must fit in one write.
 constexpr size_t kLargestEnding = 4096;
 
-bool fail_attempt(VmRecord& record, Ending ending) {
+Ending as_stored_failure(Ending ending) {
   if (ending.ByteSizeLong() > kLargestEnding) {
     ending = failed_ending(ending.failure().reason(), ending.retry() ? Retry::kMayHelp : Retry::kUseless,
                            "the explanation was too long to keep", "see the logs of both hosts");
   }
   if (ending.failure().reason() == v1::REASON_NONE) ending.mutable_failure()->set_reason(v1::REASON_PEER_LOST);
-  end_attempt(record, std::move(ending));
+  return ending;
+}
+
+bool fail_attempt(VmRecord& record, Ending ending) {
+  end_attempt(record, as_stored_failure(std::move(ending)));
+  return true;
+}
+
+bool note_abort(Attempt& attempt, const Ending& ending) {
+  // One that was never armed can be withdrawn, and one that is asked about is its destination's to decide.
+  if (attempt.state() != Attempt::ARMED || attempt.has_aborted()) return false;
+  *attempt.mutable_aborted() = as_stored_failure(ending);
   return true;
 }
 
@@ -97,6 +108,8 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
       return source && record.attempt().state() != Attempt::ASKED && fail_attempt(record, change.ending());
     case Change::REFUSE:
       return destination && fail_attempt(record, change.ending());
+    case Change::ABORT:
+      return (source || destination) && note_abort(*record.mutable_attempt(), change.ending());
     case Change::CLAIM:
       if (!destination || record.attempt().state() == Attempt::OPEN) return false;
       end_attempt(record, with_pause_of(change.ending()));

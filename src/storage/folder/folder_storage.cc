@@ -17,6 +17,8 @@ using hypervisor::DiskCall;
 
 // Calls mostly wait for syncs, which a filesystem does together if they come together.
 constexpr size_t kMostWorkers = 8;
+// By default, the limit on a call is then two weeks.
+constexpr size_t kMostDoublings = 16;
 // A host that moves no VM keeps no thread or process for its storage.
 constexpr Duration kLongestIdle = 5s;
 
@@ -26,6 +28,7 @@ Result failure(const std::string& why) {
 
 Result carry_out(Disk& disk, DiskCall call, const std::string& given) {
   const std::optional<std::string> answer = disk.use_storage(call, given);
+  if (!answer && errno == EAGAIN) return {.error = "it does not answer"};
   hypervisor::StorageAnswer head;
   if (!answer || answer->size() < sizeof head) return failure(std::generic_category().message(errno));
   std::memcpy(&head, answer->data(), sizeof head);
@@ -45,7 +48,8 @@ class FolderStorage::Workers : public std::enable_shared_from_this<Workers> {
     std::string given;
   };
 
-  Workers(FolderStorage& owner, Post post) : owner_(&owner), post_(std::move(post)) {}
+  Workers(FolderStorage& owner, Post post, Duration patience)
+      : owner_(&owner), post_(std::move(post)), patience_(patience) {}
 
   void add(Job job) {
     const std::scoped_lock lock(mutex_);
@@ -78,6 +82,8 @@ class FolderStorage::Workers : public std::enable_shared_from_this<Workers> {
       jobs_.pop_front();
       ++busy_;
       lock.unlock();
+      // No signal ends some calls. So that such processes do not pile up, each full set of them doubles the limit.
+      disk.set_limit(patience_ * (1 << std::min<size_t>(Disk::left_behind() / kMostWorkers, kMostDoublings)));
       Result result = carry_out(disk, job.call, job.given);
       lock.lock();
       --busy_;
@@ -97,13 +103,14 @@ class FolderStorage::Workers : public std::enable_shared_from_this<Workers> {
   // Only the agent's thread changes it.
   FolderStorage* owner_;
   const Post post_;
+  const Duration patience_;
   std::deque<Job> jobs_;
   size_t threads_ = 0;
   size_t busy_ = 0;
 };
 
-FolderStorage::FolderStorage(std::filesystem::path folder, Post post)
-    : folder_(std::move(folder)), workers_(std::make_shared<Workers>(*this, std::move(post))) {}
+FolderStorage::FolderStorage(std::filesystem::path folder, Post post, Duration patience)
+    : folder_(std::move(folder)), workers_(std::make_shared<Workers>(*this, std::move(post), patience)) {}
 
 FolderStorage::~FolderStorage() {
   workers_->abandon();

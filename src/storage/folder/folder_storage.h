@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "base/ids.h"
+#include "base/units.h"
 #include "hypervisor/disk/disk_calls.h"
 #include "storage/storage.h"
 
@@ -21,7 +22,8 @@ class FolderStorage final : public Storage {
   // Runs a function later, on the agent's thread. Other threads call it, until this object is destroyed.
   using Post = std::function<void(std::function<void()>)>;
 
-  FolderStorage(std::filesystem::path folder, Post post);
+  // A call that hangs for `patience` is made again by another process, since the mount may have been replaced.
+  FolderStorage(std::filesystem::path folder, Post post, Duration patience = 20s);
   // Does not wait for the calls that are under way, and answers none of them.
   ~FolderStorage() override;
 
