@@ -153,7 +153,7 @@ bool Convergence::stalled(const Situation& situation) const {
   const bool stuck = detector_.stuck(situation) || (calming_.useless() && situation.past_half_time());
   if (!stuck || awaits_arming()) return false;
   const bool hope = calming_.promising() || may_just_make_it(situation);
-  return (gaps_.have_ceased(situation) && detector_.churning() && !hope) || rounds_.out_of_remedies(situation);
+  return (gaps_.have_ceased(situation) && detector_.churning() && !hope) || situation.cannot_be_made_to_fit();
 }
 
 // A storm may yet pass, so the verdict waits for half time. With a long deadline, an operator should hear of it long

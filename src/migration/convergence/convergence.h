@@ -37,6 +37,7 @@ class Convergence {
   // In plain words, what precopy has yet to achieve. Empty if nothing.
   std::string obstacle(const Situation& situation) const;
 
+  bool out_of_remedies(const Limits& limits) const { return rounds_.out_of_remedies(limits); }
   uint32_t throttle() const { return throttle_; }
   // In this attempt, to throttling and to undone pauses.
   Duration guest_lost() const { return guest_lost_; }

@@ -133,9 +133,8 @@ bool Rounds::link_is_no_remedy() const {
   return failures_alone_ >= kFailuresBeforeThrottling;
 }
 
-bool Rounds::out_of_remedies(const Situation& situation) const {
-  const bool may_throttle = situation.limits.max_throttle_percent > 0 && !throttling_failed_;
-  return link_is_no_remedy() && !may_throttle && !situation.fits();
+bool Rounds::out_of_remedies(const Limits& limits) const {
+  return link_is_no_remedy() && (limits.max_throttle_percent == 0 || throttling_failed_);
 }
 
 // If the destination's devices are slower than an ordinary share, a reservation would lapse unused, and the guest would

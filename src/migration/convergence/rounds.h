@@ -35,7 +35,7 @@ class Rounds {
   bool throttling_failed() const { return throttling_failed_; }
   // Rounds have failed to shrink with the link to themselves; and also with all the throttling that is allowed.
   bool link_is_no_remedy() const;
-  bool out_of_remedies(const Situation& situation) const;
+  bool out_of_remedies(const Limits& limits) const;
   // What the guest was writing in the last round.
   Rate dirty_rate() const { return dirty_rate_; }
 

@@ -48,6 +48,8 @@ struct Situation {
   Duration lateness{};
   // In the whole migration so far.
   Duration guest_lost{};
+  // Neither more of the link nor a throttle is left to make the rounds shrink.
+  bool no_remedy_is_left = false;
 
   // What another round would send, and all that a pause begun now would.
   Bytes copyable() const { return flow.memory_left + devices.copyable(); }
@@ -74,13 +76,15 @@ struct Situation {
   }
   Duration stop_and_resume() const { return devices.stop_time() + devices.resume_time() + kWakeUps; }
   Duration predicted_pause() const { return predict_pause(time_to_send(left()), devices.time_to_load_rest()); }
-  // Once a prediction has been wrong, what more rounds could remove counts double, for as long as a throttle could.
+  // Once a prediction has been wrong, what more rounds could remove counts double, for as long as they could.
   Duration cautious_pause() const {
-    return predicted_pause() + (limits.wary && !limits.throttle_is_spent ? time_to_copy() : Duration{});
+    const bool aims_lower = limits.wary && !limits.throttle_is_spent && !no_remedy_is_left;
+    return predicted_pause() + (aims_lower ? time_to_copy() : Duration{});
   }
   // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.
   bool fits(Duration pause) const { return fits_budget(pause, limits.pause_budget); }
   bool fits() const { return fits(cautious_pause()); }
+  bool cannot_be_made_to_fit() const { return no_remedy_is_left && !fits(); }
   // With a reservation, whatever that turns out to be worth.
   bool sure_to_fit() const {
     return !limits.wary && fits(predict_pause(flow.sure_rate.time_for(left()), devices.time_to_load_rest()));

@@ -56,7 +56,8 @@ Situation Source::situation(Time now) const {
   // A legacy peer is asked only when all else is ready, so until then what it has loaded stands in for its answer.
   const bool asked_last = readiness_ && readiness_->dialect() == Dialect::kWithLegacyPeer;
   const bool answered = readiness_ && (asked_last ? devices_.waiting().empty() : readiness_->open());
-  return {now, now - queue_left_at_, limits_, flow_, devices_, answered, lateness(), guest_lost()};
+  const bool no_remedy = convergence_.out_of_remedies(limits_);
+  return {now, now - queue_left_at_, limits_, flow_, devices_, answered, lateness(), guest_lost(), no_remedy};
 }
 
 void Source::on_link_up(uint32_t version) {

@@ -105,5 +105,25 @@ TEST(Allowance, IsNamedIfItIsWhatNoPauseFits) {
   EXPECT_THAT(result.migration.failure().detail(), testing::HasSubstr("--max-guest-loss of 20 ms"));
 }
 
+// Its pause takes half the budget, and nothing can shrink that.
+TEST(Allowance, AGuestThatNoThrottleCanSlowMovesThoughAnEarlierAttemptLostAPause) {
+  for (const uint32_t max_throttle : {0, 20}) {
+    Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
+    scenario.fleet.hosts.resize(2, {.link = Rate{25e6}});
+    scenario.fleet.hosts[1].legacy = true;
+    scenario.settings.set_deadline_ms(30'000);
+    scenario.settings.set_max_throttle_percent(max_throttle);
+    scenario.add_vm(host_name(0), {}).spec = parse<v1::VmSpec>(R"(
+        memory_bytes: 16777216 behaviour { hot_fraction: 0.22 dirty_bytes_per_s: 2e8 }
+        devices { count: 1 model: "a1" initial_bytes: 50000 can_regrow: true
+                  behaviour { regrow { bytes: 50000 on: PAUSE chance: 1 times: 1 } } })");
+    Stage stage(scenario, /*seed=*/1);
+    stage.people.migrate(vm_name(0), host_name(1));
+    stage.world.run_for(35s);
+    stage.expect_completed(1);
+    EXPECT_GE(stage.world.records.migrations.begin()->second.attempts(), 2);
+  }
+}
+
 }  // namespace
 }  // namespace baton::simulator
