@@ -81,7 +81,7 @@ void VmLoop::sleep() {
 void VmLoop::set_priority() {
   const handover::Destination* destination = handover_.destination();
   const bool stopped = sender_ && (!machine_->should_run() || (in_pause_ && !machine_->running()));
-  const bool in_pause = destination ? destination->in_pause() : stopped;
+  const bool in_pause = destination ? destination->in_pause() : stopped && !handover_.standing().suspended();
   const bool changed = std::exchange(in_pause_, in_pause) != in_pause;
   // The devices lower it as soon as their own part is over.
   if (in_pause && (changed || devices_)) set_haste(Haste::kWatchdog);

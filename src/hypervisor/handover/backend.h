@@ -48,6 +48,8 @@ class Sender {
   virtual void throttle(uint32_t percent) = 0;
   // Undoes stop(), finished or not. The streams go on.
   virtual void resume() = 0;
+  // Stops the guest outside any attempt, until close(). It may come while it is busy.
+  virtual void suspend() { stop(); }
   // Begins stop-copy. Reads go on meanwhile, and saved() is asked until it has the state's digest.
   virtual void save() = 0;
   virtual std::optional<vm::Stopped> saved() = 0;
@@ -55,7 +57,7 @@ class Sender {
   // Work that these two start is waited for while the guest still runs.
   virtual void provoke(const vm::Provoke& /*provoke*/) {}
   virtual void prepare_to_stop() {}
-  // stop() has finished.
+  // stop() or suspend() has finished.
   virtual void on_stopped() {}
   virtual void on_gave_up(Time /*at*/) {}
   // The agent no longer reads the last attempt's streams.

@@ -131,7 +131,7 @@ cluster::Ending Convergence::explain_stall(const Situation& situation) const {
   const bool tried = calming_.useless() || rounds_.throttling_failed();
   const std::string throttling = describe_throttling(situation.limits, tried);
   const std::string_view more = situation.limits.throttle_is_spent ? "a larger --max-guest-loss" : "more throttling";
-  if (rounds_.out_of_remedies(situation) && situation.load_is_the_limit()) {
+  if (situation.cannot_be_made_to_fit() && situation.load_is_the_limit()) {
     return failed_ending(
         v1::REASON_STALLED, Retry::kUseless,
         fmt::format("the guest rewrites device state as fast as the destination loads it, so {} of "
@@ -140,7 +140,7 @@ cluster::Ending Convergence::explain_stall(const Situation& situation) const {
         fmt::format("allow a pause of {} or {}", to_string(scaled(situation.predicted_pause(), 1.5)), more));
   }
   const auto regrowing = situation.devices.regrown_since(situation.now - detector_.stagnant());
-  if (regrowing.empty() || rounds_.out_of_remedies(situation)) {
+  if (regrowing.empty() || situation.cannot_be_made_to_fit()) {
     return failed_ending(
         v1::REASON_STALLED, Retry::kUseless,
         fmt::format("the guest dirties at least {} and the link carries {}, so {} is always left; {}",

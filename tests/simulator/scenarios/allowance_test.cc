@@ -110,7 +110,7 @@ TEST(Allowance, AGuestThatNoThrottleCanSlowMovesThoughAnEarlierAttemptLostAPause
   for (const uint32_t max_throttle : {0, 20}) {
     Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
     scenario.fleet.hosts.resize(2, {.link = Rate{25e6}});
-    scenario.fleet.hosts[1].legacy = true;
+    scenario.fleet.hosts[1].protocol = v1::PROTOCOL_LEGACY;
     scenario.settings.set_deadline_ms(30'000);
     scenario.settings.set_max_throttle_percent(max_throttle);
     scenario.add_vm(host_name(0), {}).spec = parse<v1::VmSpec>(R"(
