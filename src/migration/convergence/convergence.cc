@@ -6,6 +6,9 @@
 namespace baton::migration {
 namespace {
 
+// For the store, or for another VM's pause.
+constexpr Duration kUsualWait = 250ms;
+
 // Even on a link of unlimited speed, with no queue, the pause would overrun.
 bool too_far_for_any_pause(const Situation& situation) {
   const Duration least =
@@ -118,12 +121,22 @@ bool Convergence::waits_for_destination(const Situation& situation) const {
 
 // If that takes long, other VMs may need the link, and what was seen of the regrowths goes out of date.
 void Convergence::stand_by(Time since, const Situation& situation, Demand& demand, Actions& actions) {
-  constexpr Duration kUsualWait = 250ms;
   idle(situation, actions);
   if (situation.now - since < kUsualWait) return;
   reserver_.advance(situation, {}, demand, actions);
+  forget_regrowths(/*gaps_too=*/situation.flow.destination_is_held_up);
+}
+
+void Convergence::await_link(Time since, const Situation& situation, Actions& actions) {
+  idle(situation, actions);
+  if (situation.now - since >= kUsualWait) forget_regrowths(/*gaps_too=*/true);
+}
+
+// No gap can be seen while the destination is silent, so the lack of one then says nothing of the devices.
+void Convergence::forget_regrowths(bool gaps_too) {
   calming_ = {};
   detector_ = {};
+  if (gaps_too) gaps_ = {};
 }
 
 bool Convergence::reservation_is_ready(const Situation& situation, Hold hold) const {

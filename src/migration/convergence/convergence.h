@@ -24,7 +24,7 @@ class Convergence {
   bool awaits_arming() const { return awaits_arming_since_.has_value(); }
   void on_pause_undone(Duration length) { guest_lost_ += length; }
   // Call instead of `advance` while the attempt has no link.
-  void idle(const Situation& situation, Actions& actions);
+  void await_link(Time since, const Situation& situation, Actions& actions);
   void on_measured(Time now) { rounds_.on_measured(now); }
   void on_pause(Time now) { gaps_.on_pause(now); }
 
@@ -44,6 +44,8 @@ class Convergence {
 
  private:
   bool waits_for_destination(const Situation& situation) const;
+  void idle(const Situation& situation, Actions& actions);
+  void forget_regrowths(bool gaps_too);
   void stand_by(Time since, const Situation& situation, Demand& demand, Actions& actions);
   bool reservation_is_ready(const Situation& situation, Hold hold) const;
   void watch_for_stall(const Situation& situation, bool converged);

@@ -128,6 +128,8 @@ Custody::Wish Custody::notice_of(Change waiting) const {
   const bool ends_attempt = waiting.kind() == Change::CLOSE || waiting.kind() == Change::REFUSE;
   const bool is_news = record().attempt().state() == cluster::Attempt::ARMED && !record().attempt().has_aborted();
   if (!ends_attempt || waiting.ending().retry() || !is_news) return std::nullopt;
+  // One that is cancelled takes none anyway, so the usual short wait is not worth a write.
+  if (record().attempt().cancel() && claim_.obstacle().why().empty()) return std::nullopt;
   waiting.set_kind(Change::ABORT);
   return waiting;
 }

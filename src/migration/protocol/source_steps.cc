@@ -46,6 +46,7 @@ cluster::Ending never_connected(const HostName& destination) {
 
 Time Source::advance(Time now, const Flow& flow, Actions& actions) {
   began_ = std::min(began_, now);
+  if (interrupted() || flow.destination_is_held_up) devices_.on_silence(now);
   if (interrupted()) return await_link(situation(now), actions);
   if (streaming()) {
     flow_ = flow;
@@ -144,7 +145,7 @@ Time Source::offer(const Situation& situation, Actions& actions) {
 }
 
 Time Source::await_link(const Situation& situation, Actions& actions) {
-  convergence_.idle(situation, actions);
+  convergence_.await_link(interruption_->since, situation, actions);
   const Duration waited = situation.now - interruption_->since;
   if (waited < longest_interruption(limits_.deadline) && situation.now < due()) return host_.next_tick(situation.now);
   end_for_lost_link(fmt::format("{}; no new link came up in {}", interruption_->why, to_string(waited)), actions);

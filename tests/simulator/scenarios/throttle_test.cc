@@ -60,5 +60,26 @@ TEST(Throttle, WaitsForTheDestinationsProcess) {
   }
 }
 
+// Its devices are ready for over half of the time.
+TEST(Throttle, AnOutageUntilHalfTimeIsNotTakenForAStorm) {
+  Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
+  scenario.fleet.hosts.resize(2, {.link = Rate{100e6}});
+  scenario.settings.set_deadline_ms(16'000);
+  scenario.add_vm(host_name(0), {}).spec = parse<v1::VmSpec>(R"(
+      memory_bytes: 1000000
+      devices { count: 2 model: "a1" initial_bytes: 200000 can_regrow: true
+                behaviour { load_ms: 700 regrow { bytes: 50000 chance: 1 first_ms: 300 every_ms: 1500 } } })");
+  Stage stage(scenario, /*seed=*/1);
+  World& world = stage.world;
+  stage.people.migrate(vm_name(0), host_name(1));
+  world.run_for(1300ms);
+  world.hosts[1].agent_executor().hold();
+  world.run_for(6700ms);
+  world.hosts[1].agent_executor().release();
+  stage.run_until_migrations_finish(20s);
+  stage.expect_completed(1);
+  EXPECT_EQ(world.records.migrations.begin()->second.tally().guest_lost_us(), 0);
+}
+
 }  // namespace
 }  // namespace baton::simulator
