@@ -8,6 +8,10 @@
 
 namespace baton::migration {
 
+// The advice of an attempt that ends for what its undone pauses have cost, and not for a pause that could never fit.
+inline constexpr const char* kAllowMoreLoss = "allow a larger --max-guest-loss";
+inline constexpr const char* kAllowALongerPause = "allow a longer pause";
+
 // An operator who allows long pauses has allowed more than the usual second.
 inline Duration guest_allowance(const v1::Settings& settings) {
   if (settings.has_max_guest_loss_ms()) return from_ms(settings.max_guest_loss_ms());

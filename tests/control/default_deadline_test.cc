@@ -63,7 +63,8 @@ TEST_F(DefaultDeadlineTest, FollowsALaterAttemptThoughAnEarlierOneSentEverything
   add_vm("vm", "a", vm_spec(1_GiB));
   migrate("vm");
   wait(30s);
-  host("a").change("vm", cluster::Change::CLOSE, parse<cluster::Ending>("retry: true tally { sent_bytes: 1100000000 }"));
+  host("a").change("vm", cluster::Change::CLOSE,
+                   parse<cluster::Ending>("retry: true tally { sent_bytes: 1100000000 }"));
   wait(1s);
   report_progress("vm", "total_bytes: 1073741824 tally { sent_bytes: 1000 } at_ms: 31000 first_copy_for_ms: 1000");
   wait(25s);

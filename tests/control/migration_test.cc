@@ -425,5 +425,20 @@ TEST_F(MigrationTest, LooserSettingsBringAnotherAttemptOnlyIfTheSourceHadNotHear
   }
 }
 
+TEST_F(MigrationTest, ALegacyPeerIsBlamedForAPauseOnlyIfItsTriesSpentTheAllowance) {
+  for (const bool spent : {false, true}) {
+    const std::string name = migrate("vm", "settings { max_guest_loss_ms: 200 }");
+    auto ending = parse<cluster::Ending>(
+        "failure { reason: REASON_LEGACY_REGROWTH } retry: true tally { pauses_undone: 1 guest_lost_us: 1000 }");
+    host("a").change("vm", Change::CLOSE, ending);
+    wait(1s);
+    ending = parse<cluster::Ending>("failure { reason: REASON_PAUSE_BUDGET }");
+    ending.mutable_failure()->set_advice(spent ? "allow a larger --max-guest-loss" : "allow a pause of 2 s");
+    host("a").change("vm", Change::CLOSE, ending);
+    wait(1s);
+    EXPECT_EQ(migration(name).failure().reason(), spent ? v1::REASON_LEGACY_REGROWTH : v1::REASON_PAUSE_BUDGET);
+  }
+}
+
 }  // namespace
 }  // namespace baton::control

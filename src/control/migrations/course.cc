@@ -416,7 +416,10 @@ class Steering {
   }
 
   // Each attempt that regrowth ended in its pause has cost the guest that pause.
-  bool has_legacy_peer_spent_the_allowance() {
+  bool has_legacy_peer_spent_the_allowance(const v1::Failure& latest) {
+    const bool for_loss =
+        latest.advice() == migration::kAllowMoreLoss || latest.advice() == migration::kAllowALongerPause;
+    if (!for_loss || record().earlier().pauses_undone() == 0) return false;
     const Duration left =
         migration::guest_allowance(migration().settings()) - from_us(record().earlier().guest_lost_us());
     return migration().failure().reason() == v1::REASON_LEGACY_REGROWTH &&
@@ -437,7 +440,7 @@ class Steering {
     count_latest_attempt();
     if (!ending.has_failure()) return complete();
     const v1::Reason reason = ending.failure().reason();
-    if (reason == v1::REASON_PAUSE_BUDGET && has_legacy_peer_spent_the_allowance()) {
+    if (reason == v1::REASON_PAUSE_BUDGET && has_legacy_peer_spent_the_allowance(ending.failure())) {
       migration().mutable_failure()->mutable_detail()->append("; the tries have cost the guest all that it may lose");
     } else if (reason == v1::REASON_CANCELLED && record().cancel()) {
       *migration().mutable_failure() = why_cancelled();

@@ -42,10 +42,11 @@ void finish_loads(DeviceWatch::Device& device, Time now) {
   const auto is_loaded = [&](const DeviceWatch::Batch& batch) { return batch.end <= device.loaded; };
   if (device.loading.empty() || !is_loaded(device.loading.front())) return;
   const Duration took = now - load_began(device);
-  device.whole_load_time = took / device.loading.front().count;
+  const bool is_timed = !std::exchange(device.load_is_untimed, false) || !device.load_time;
+  if (is_timed) device.whole_load_time = took / device.loading.front().count;
   const int64_t before = count_batches(device.loading);
   std::erase_if(device.loading, is_loaded);
-  device.load_time = took / (before - count_batches(device.loading));
+  if (is_timed) device.load_time = took / (before - count_batches(device.loading));
   device.last_loaded_at = now;
   if (device.has_batch_since) device.last_load = now - *std::exchange(device.has_batch_since, std::nullopt);
 }
@@ -59,6 +60,15 @@ DeviceWatch::DeviceWatch(const v1::VmSpec& spec)
                         .final_size = Bytes{group->final_bytes()},
                         .stop_time = hypervisor::stop_time(*group),
                         .resume_time = hypervisor::resume_time(*group)});
+  }
+}
+
+void DeviceWatch::on_silence(Time now) {
+  for (Device& device : devices_) {
+    if (device.loading.empty()) continue;
+    device.load_is_untimed = true;
+    device.last_loaded_at = now;
+    device.has_batch_since.reset();
   }
 }
 

@@ -40,6 +40,8 @@ class DeviceWatch {
     bool declared = true;
     std::vector<Batch> loading;
     Time last_loaded_at{};
+    // The destination has been silent during its present load.
+    bool load_is_untimed = false;
     // Of its latest batch; empty until it has loaded one.
     std::optional<Duration> load_time;
     // The same, but not shared out among batches that were only estimated.
@@ -58,6 +60,8 @@ class DeviceWatch {
 
   explicit DeviceWatch(const v1::VmSpec& spec);
 
+  // The destination is not heard, or loads nothing. That time is no part of any load.
+  void on_silence(Time now);
   void on_status(Time now, const vm::DeviceStatus& status);
   // False if it claims more than was sent, which is a protocol error.
   [[nodiscard]] bool on_loading(Time now, const peer::Loading& loading);

@@ -277,7 +277,7 @@ void Source::on_resumed(Time now, const vm::Resumed& resumed, Actions& actions) 
   if (!too_many && !resumed.attempt_over() && !abandoned_) return;
   cluster::Ending ending =
       failed_ending(v1::REASON_PAUSE_BUDGET, too_many ? Retry::kUseless : Retry::kMayHelp,
-                    fmt::format("{} pauses had to be undone: {}", undone, cause), "allow a longer pause");
+                    fmt::format("{} pauses had to be undone: {}", undone, cause), kAllowALongerPause);
   end(blaming(std::move(ending), regrew_in_pause_), actions);
 }
 

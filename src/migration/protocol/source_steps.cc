@@ -2,6 +2,7 @@
 // guest is paused, and in check_again(), once no device can regrow.
 #include <fmt/core.h>
 
+#include "migration/allowance.h"
 #include "migration/ending.h"
 #include "migration/protocol/source.h"
 
@@ -96,7 +97,7 @@ cluster::Ending Source::out_of_allowance(const Situation& situation) const {
       v1::REASON_PAUSE_BUDGET, Retry::kUseless,
       fmt::format("the guest has lost {} of the {} that it may, and the pause would take {}", to_string(guest_lost()),
                   to_string(limits_.allowance), to_string(situation.predicted_pause())),
-      "allow a larger --max-guest-loss");
+      kAllowMoreLoss);
 }
 
 Time Source::take_step(Time now, Actions& actions) {
