@@ -8,6 +8,8 @@ of the core found that, and later ones found the same with a destination whose a
 **Fix.** The throttle also waits for the claim. While it is on, the source pings every 25 ms, and the destination's answer says whether the VM's process
 and the mount answer too. Five pings without a good answer lift the throttle until one comes. Peers of an older version answer for their agent alone.
 
+The simulator then found a second way: an agent that has been stopped counts as late, so the pause was postponed with the throttle on. It is no longer postponed if that would use the throttle up.
+
 **Turned down, on paper.** To lift it whenever a turn or a load is overdue needs no new field. But a turn is also late behind other VMs, and a guest whose throttle was lifted
 in that line would never be ready when its turn came.
 

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kAllowance = 600ms;
 // Fewer than this are not yet a pattern.
 constexpr uint32_t kRegrowthsInAStorm = 3;
+// Over fewer, the ready fraction is much too low, since it counts one load more than gaps.
+constexpr int kCyclesInALongLook = 8;
 constexpr double kNearlyStopped = 0.1;
 // A little comes by chance even in a storm that never lets up, and is too little to work old batches off in.
 constexpr double kAmpleReadyFraction = 0.45;
@@ -44,6 +46,7 @@ void Calming::watch(const Situation& situation, bool in_gap, bool rest_is_sent, 
   // A device that waits for the link is not read, so its regrowths go unseen.
   if (burst_.count() == 0 || !rest_is_sent) lately_.restart(situation.now, devices);
   if (burst_.count() < kRegrowthsInAStorm) return;
+  if (needs_a_long_look_ && burst_.length() < kCyclesInALongLook * burst_.cycle()) return;
 
   const std::optional<Duration> wait = devices.expected_wait(situation.now);
   const bool goes_on = burst_.lull() <= interval() / 2;

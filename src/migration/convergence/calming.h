@@ -19,6 +19,12 @@ class Calming {
   // `in_gap`: see Gaps::open. `rest_is_sent`: a gap could be used. Returns the throttle, in percent.
   uint32_t advance(const Situation& situation, bool in_gap, bool rest_is_sent, Duration guest_lost, Actions& actions);
 
+  // The attempt has lost time through no fault of its devices. That is no reason to judge them in a hurry.
+  void start_over_after_silence() {
+    *this = {};
+    needs_a_long_look_ = true;
+  }
+
   bool useless() const { return stage_ == Stage::kUseless; }
   // At the guest's present speed the regrowths would leave gaps, but for older batches. Nothing more is called for.
   bool promising() const;
@@ -36,6 +42,7 @@ class Calming {
 
   Stage stage_ = Stage::kWatching;
   bool tried_ = false;
+  bool needs_a_long_look_ = false;
   // Since the devices were last all loaded, until the throttle went on.
   RegrowthMeter burst_;
   // Since a gap could have been used; and then since the throttle went on.

@@ -124,19 +124,21 @@ void Convergence::stand_by(Time since, const Situation& situation, Demand& deman
   idle(situation, actions);
   if (situation.now - since < kUsualWait) return;
   reserver_.advance(situation, {}, demand, actions);
-  forget_regrowths(/*gaps_too=*/situation.flow.destination_is_held_up);
+  if (situation.flow.destination_is_held_up) return start_over_after_silence();
+  calming_ = {};
+  detector_ = {};
 }
 
 void Convergence::await_link(Time since, const Situation& situation, Actions& actions) {
   idle(situation, actions);
-  if (situation.now - since >= kUsualWait) forget_regrowths(/*gaps_too=*/true);
+  if (situation.now - since >= kUsualWait) start_over_after_silence();
 }
 
 // No gap can be seen while the destination is silent, so the lack of one then says nothing of the devices.
-void Convergence::forget_regrowths(bool gaps_too) {
-  calming_ = {};
+void Convergence::start_over_after_silence() {
+  calming_.start_over_after_silence();
   detector_ = {};
-  if (gaps_too) gaps_ = {};
+  gaps_ = {};
 }
 
 bool Convergence::reservation_is_ready(const Situation& situation, Hold hold) const {

@@ -45,7 +45,7 @@ class Convergence {
  private:
   bool waits_for_destination(const Situation& situation) const;
   void idle(const Situation& situation, Actions& actions);
-  void forget_regrowths(bool gaps_too);
+  void start_over_after_silence();
   void stand_by(Time since, const Situation& situation, Demand& demand, Actions& actions);
   bool reservation_is_ready(const Situation& situation, Hold hold) const;
   void watch_for_stall(const Situation& situation, bool converged);

@@ -250,7 +250,7 @@ Time Custody::advance_destination(Time now, Actions& actions) {
   if (open) destination_->on_record(record().attempt(), actions);
   destination_->on_claim(claim_.receiver(), claim_.obstacle().why(), actions);
   if (claim_.holds_alone()) destination_->on_claimed(actions);
-  if (withholds_turn(now) && claim_.is_cut_off(now, kTurnWaitsForStorage))
+  if (would_withhold_turn(now) && claim_.is_cut_off(now, kTurnWaitsForStorage))
     destination_->drop_for_storage(claim_.obstacle().why(), actions);
   const Time due = destination_->advance(now, actions);
   if (destination_->ending() && process_ == Process::kIncoming) {

@@ -65,6 +65,8 @@ class Custody {
   const cluster::ClaimObstacle& claim_obstacle() const { return claim_.obstacle(); }
   // The source has asked for a turn to pause, and must get none until the storage has answered this host.
   bool withholds_turn(Time now) const;
+  // It would get none for that reason, if it asked.
+  bool would_withhold_turn(Time now) const;
 
  private:
   enum class Process {

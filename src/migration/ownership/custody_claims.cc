@@ -56,7 +56,7 @@ Need Custody::claim_needed() const {
 bool Custody::needs_storage_soon() const {
   if (process_ == Process::kIncoming) {
     return destination_ && !destination_->takes_over() && claim_.receiver() &&
-           (claim_.is_checking() || destination_->turn_wish());
+           (claim_.is_checking() || destination_->turn_wish() || destination_->was_probed());
   }
   if (!runs() || !claim_.knows_process()) return false;
   return restart_is_ordered() || (source_ && source_->wants_claim() && hypervisor::is_real_guest(record().spec()));
@@ -66,6 +66,12 @@ bool Custody::needs_storage_soon() const {
 bool Custody::withholds_turn(Time now) const {
   return destination_ && destination_->turn_wish() && !destination_->in_pause() && !destination_->awaits_quiet() &&
          (!claim_.has_heard_lately(now) || (destination_->claims_first() && !claim_timer_.latest(now)));
+}
+
+bool Custody::would_withhold_turn(Time now) const {
+  if (!destination_ || !destination_->was_probed() || destination_->in_pause() || destination_->had_finish())
+    return withholds_turn(now);
+  return claim_.is_checking() && (!claim_.has_heard_lately(now) || withholds_turn(now));
 }
 
 claims::Holder Custody::holder(uint64_t epoch, uint64_t arrived_by) const {

@@ -238,6 +238,7 @@ Time Destination::watch_takeover(Time now, Actions& actions) {
 }
 
 bool Destination::probe_process(Actions& actions) {
+  probed_ = true;
   if (unanswered_pings_ > 0) return false;
   if (stage_ == Stage::kReceiving && !in_pause()) ping(actions);
   return true;

@@ -77,6 +77,7 @@ class Destination {
   // Once the VM runs: how long it was paused, but for the trip of the source's `Finish`.
   Duration pause() const { return pause_.value_or(Duration{}); }
   Duration longest_possible_pause() const { return pause() + largest_budget_; }
+  bool was_probed() const { return probed_; }
   bool claims_first() const { return claims_first_; }
   // For the source, with its turn.
   void set_claim_time(Duration time) { claim_time_ = time; }
@@ -166,6 +167,7 @@ class Destination {
   uint32_t silent_looks_ = 0;
   Time next_look_{};
   uint32_t unanswered_pings_ = 0;
+  bool probed_ = false;
 
   Time running_due_ = kNever;
   bool told_to_stand_down_ = false;

@@ -273,8 +273,10 @@ bool Source::postpone_for_late_hosts(const Situation& situation) {
   // A legacy peer has spent its only acknowledgment by now, and any regrowth during a wait would end the attempt.
   const bool may_wait = readiness_->dialect() == Dialect::kReusable && !situation.past_half_time();
   if (!may_wait || stall() < limits_.pause_budget / kLatenessesInABudget) return false;
-  postponed_at_ = postponed_at_.value_or(situation.now);
   const Duration patience = std::min(kLongestPostponement, limits_.deadline / 20);
+  // The wait would use up the throttle that this pause depends on.
+  if (convergence_.throttle() > 0 && limits_.allowance_for_throttling() - guest_lost() < patience) return false;
+  postponed_at_ = postponed_at_.value_or(situation.now);
   if (situation.now >= *postponed_at_ + patience) return false;
   // Each request for a turn raises the destination's priority for a while, so the next waits until it can succeed.
   const Duration excess = turn_ ? turn_->stall - limits_.pause_budget / kLatenessesInABudget : Duration{};
