@@ -1,7 +1,7 @@
 # A passing fault used up a guest's throttling, and the migration then failed
 
 **How it showed.** The storage was read-only for 8 s. Long after it was back, the migration failed as `stalled` and blamed a device. An independent test
-of the core found that, and later ones found the same with a destination whose agent or VM process was stopped for a few seconds.
+of the core found that, and later ones found the same with a destination whose agent or VM process was stopped for a few seconds, and with a link that was dark for one.
 
 **Cause.** The source throttled the guest while no pause could follow. It checked only that the record was armed.
 
@@ -15,4 +15,4 @@ in that line would never be ready when its turn came.
 
 **Cost.** A silence still costs the guest 100 ms of its allowance, and what the throttle had gained. So one that has used over half of what it had stays on.
 
-**Tests.** The script of this name, and `Throttle.*` in the simulator.
+**Tests.** The script of this name, `dark-link-spends-the-throttle`, and `Throttle.*` in the simulator.

@@ -26,10 +26,14 @@ class Views {
   v1::Vm::State state_of(const Vm& vm) const;
   // Of an unfinished drain, by what this controller has heard. The API shows the ProgressBoard's percentage instead.
   const v1::Drain& recent_count(const Drain& drain) const;
+  // For how long a running drain has moved no VM, though notice and windows allowed it to.
+  Duration standstill_of(const Drain& drain) const;
   // The answer to a dry run of this drain. `landing` has the VMs that are yet to reach its hosts from others.
   v1::Drain rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const;
   // The last record of a drain that has nothing more to try: FINISHED if every VM moved, and otherwise INCOMPLETE.
   cluster::DrainRecord completed(const Drain& drain) const;
+  // The same at its time limit, while it still waits for something. It is INCOMPLETE, whatever has moved.
+  cluster::DrainRecord cut_short(const Drain& drain) const;
   cluster::DrainRecord cancelled(const Drain& drain) const;
   // The record of an unfinished drain once some of its hosts are undrained. Their VMs stay in its counts.
   cluster::DrainRecord without_hosts(const Drain& drain, const Names& undrained) const;
