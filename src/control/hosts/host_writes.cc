@@ -3,6 +3,7 @@
 
 #include "control/hosts/labels.h"
 #include "control/hosts/unrecorded.h"
+#include "control/renaming/renaming.h"
 #include "control/requests/agent_version.h"
 #include "control/state/keys.h"
 #include "migration/ownership/record.h"
@@ -110,7 +111,7 @@ cluster::ControllerMessage superseded(bool fenced) {
   return message;
 }
 
-void HostWrites::register_run(const cluster::Hello& hello, std::function<void()> done) {
+void HostWrites::register_run(const cluster::Hello& hello, const Host* former, std::function<void()> done) {
   const std::string& name = hello.spec().name();
   const Host* host = context_.fleet.host(name);
   if (auto withdrawal = host ? withdrawal_of_ignored_restarts(*host) : store::Transaction{}; !withdrawal.puts.empty()) {
@@ -130,6 +131,7 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   if (record.earlier_runs_size() > kEarlierRunsKept)
     record.mutable_earlier_runs()->erase(record.earlier_runs().begin());
   record.set_run(next_run(record, context_));
+  if (hello.heeds_backed_up()) record.set_heeds_backed_up_run(record.run());
   record.set_run_timeline(present.timeline());
   if (record.fenced() || hello.seen().timeline() == 0) record.set_fresh_run(record.run());
   const bool holds_nothing = hello.has_processes() && hello.processes() == 0;
@@ -137,7 +139,9 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   // A machine that has attached before may have VMs that its agent cannot find. So its first record stands for the run
   // that was lost, and the agent must show that it may follow that run, like any other.
   const bool stands_for_lost_run = !host && restored && hello.has_machine() && hello.seen().timeline() != 0;
-  if (!restored || (holds_nothing && !stands_for_lost_run)) record.set_generation(present.generation());
+  // One that joins with VMs, as after a rename, would look empty until it has listed them.
+  const bool must_list = restored || ((!host || record.removed()) && hello.processes() > 0);
+  if (!must_list || (holds_nothing && !stands_for_lost_run)) record.set_generation(present.generation());
   record.set_fenced(false);
   record.set_removed(false);
   date_changes(host ? host->record : cluster::HostRecord{}, record, context_.clock.now_ms());
@@ -148,6 +152,10 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   store::Transaction transaction{.conditions = {context_.store.in_this_timeline()},
                                  .puts = {{keys::kRun + name, std::to_string(record.run())}},
                                  .reads = {{keys::kHost + name}}};
+  if (former) {
+    inherit_settings(*former, record, transaction, context_);
+    apply_label_changes(record);
+  }
   swap_in(transaction, keys::kHost + name, host ? host->revision : 0, record);
   context_.commit(std::move(transaction), [done = std::move(done)](const store::Outcome&) { done(); });
 }
