@@ -25,8 +25,11 @@ struct Limits {
   // The operator allows throttling, but the guest has lost too much for any more. `max_throttle_percent` is then 0.
   bool throttle_is_spent = false;
 
-  // The rest is kept for a whole pause, and a little for pauses that are undone.
-  Duration allowance_for_throttling() const { return allowance - pause_budget - pause_budget / 3; }
+  // The rest is kept for two whole pauses, since the first may be undone. Where that would be more than two fifths of
+  // the allowance, as with the default settings, the second gets less, down to a third of a budget.
+  Duration allowance_for_throttling() const {
+    return allowance - std::clamp(allowance / 5 * 2, pause_budget + pause_budget / 3, 2 * pause_budget);
+  }
 
   // Less than this is not worth a command.
   static constexpr Duration kLeastThrottling = 1ms;
@@ -45,6 +48,8 @@ struct Situation {
   Duration lateness{};
   // In the whole migration so far.
   Duration guest_lost{};
+  // Neither more of the link nor a throttle is left to make the rounds shrink.
+  bool no_remedy_is_left = false;
 
   // What another round would send, and all that a pause begun now would.
   Bytes copyable() const { return flow.memory_left + devices.copyable(); }
@@ -73,13 +78,15 @@ struct Situation {
   Duration predicted_pause() const { return predict_pause(time_to_send(left()), devices.time_to_load_rest()); }
   Duration pause_with_flush() const { return predicted_pause() + devices.stop_delay(); }
   bool waits_for_flush() const { return devices.stop_delay() > 0s && fits() && !fits(pause_with_flush()); }
-  // Once a prediction has been wrong, what more rounds could remove counts double, for as long as a throttle could.
+  // Once a prediction has been wrong, what more rounds could remove counts double, for as long as they could.
   Duration cautious_pause() const {
-    return predicted_pause() + (limits.wary && !limits.throttle_is_spent ? time_to_copy() : Duration{});
+    const bool aims_lower = limits.wary && !limits.throttle_is_spent && !no_remedy_is_left;
+    return predicted_pause() + (aims_lower ? time_to_copy() : Duration{});
   }
   // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.
   bool fits(Duration pause) const { return fits_budget(pause, limits.pause_budget); }
   bool fits() const { return fits(cautious_pause()); }
+  bool cannot_be_made_to_fit() const { return no_remedy_is_left && !fits(); }
   // With a reservation, whatever that turns out to be worth.
   bool sure_to_fit() const {
     return !limits.wary && fits(predict_pause(flow.sure_rate.time_for(left()), devices.time_to_load_rest()));

@@ -2,6 +2,7 @@
 // guest is paused, and in check_again(), once no device can regrow.
 #include <fmt/core.h>
 
+#include "migration/allowance.h"
 #include "migration/ending.h"
 #include "migration/protocol/source.h"
 
@@ -45,6 +46,8 @@ cluster::Ending never_connected(const HostName& destination) {
 }  // namespace
 
 Time Source::advance(Time now, const Flow& flow, Actions& actions) {
+  began_ = std::min(began_, now);
+  if (interrupted() || flow.destination_is_held_up) devices_.on_silence(now);
   if (interrupted()) return await_link(situation(now), actions);
   if (streaming()) {
     flow_ = flow;
@@ -94,7 +97,7 @@ cluster::Ending Source::out_of_allowance(const Situation& situation) const {
       v1::REASON_PAUSE_BUDGET, Retry::kUseless,
       fmt::format("the guest has lost {} of the {} that it may, and the pause would take {}", to_string(guest_lost()),
                   to_string(limits_.allowance), to_string(situation.predicted_pause())),
-      "allow a larger --max-guest-loss");
+      kAllowMoreLoss);
 }
 
 Time Source::take_step(Time now, Actions& actions) {
@@ -143,7 +146,7 @@ Time Source::offer(const Situation& situation, Actions& actions) {
 }
 
 Time Source::await_link(const Situation& situation, Actions& actions) {
-  convergence_.idle(situation, actions);
+  convergence_.await_link(interruption_->since, situation, actions);
   const Duration waited = situation.now - interruption_->since;
   if (waited < longest_interruption(limits_.deadline) && situation.now < due()) return host_.next_tick(situation.now);
   end_for_lost_link(fmt::format("{}; no new link came up in {}", interruption_->why, to_string(waited)), actions);
@@ -153,9 +156,11 @@ Time Source::await_link(const Situation& situation, Actions& actions) {
 Time Source::precopy(const Situation& situation, Actions& actions) {
   const Time next_tick = host_.next_tick(situation.now);
   if (flow_.round == 0 && situation.now < due()) return next_tick;
-  const bool may_pause = armed_ && claimed_ && situation.now >= no_pause_before_ && !situation.waits_for_cap() &&
-                         situation.has_time_to_stop() && !situation.waits_for_flush();
-  const bool converged = convergence_.advance(situation, armed_, may_pause, demand_, actions);
+  const bool is_put_off = situation.now < no_pause_before_;
+  const bool is_cleared = armed_ && claimed_ && !(claim_is_too_slow_ && is_put_off);
+  const bool may_pause = is_cleared && !is_put_off && !situation.waits_for_cap() && situation.has_time_to_stop() &&
+                         !situation.waits_for_flush();
+  const bool converged = convergence_.advance(situation, is_cleared, may_pause, demand_, actions);
   std::optional<cluster::Ending> verdict = legacy_verdict();
   if (!verdict) verdict = convergence_.verdict(situation);
   const bool is_late = verdict && verdict->failure().reason() == v1::REASON_DEADLINE;
@@ -276,8 +281,10 @@ bool Source::postpone_for_late_hosts(const Situation& situation) {
   // A legacy peer has spent its only acknowledgment by now, and any regrowth during a wait would end the attempt.
   const bool may_wait = readiness_->dialect() == Dialect::kReusable && !situation.past_half_time();
   if (!may_wait || stall() < limits_.pause_budget / kLatenessesInABudget) return false;
-  postponed_at_ = postponed_at_.value_or(situation.now);
   const Duration patience = std::min(kLongestPostponement, limits_.deadline / 20);
+  // The wait would use up the throttle that this pause depends on.
+  if (convergence_.throttle() > 0 && limits_.allowance_for_throttling() - guest_lost() < patience) return false;
+  postponed_at_ = postponed_at_.value_or(situation.now);
   if (situation.now >= *postponed_at_ + patience) return false;
   // Each request for a turn raises the destination's priority for a while, so the next waits until it can succeed.
   const Duration excess = turn_ ? turn_->stall - limits_.pause_budget / kLatenessesInABudget : Duration{};
@@ -295,6 +302,7 @@ void Source::pause(const Situation& situation, Actions& actions) {
   regrew_in_pause_.clear();
   tally_.set_predicted_pause_us(to_us(situation.pause_with_flush()));
   demand_.urgency = Urgency::kPaused;
+  demand_.watches_destination = false;
   demand_.pause_transfer = situation.time_to_send(situation.left());
   demand_.pause_size = situation.left();
   demand_.stop_time = devices_.stop_time();
