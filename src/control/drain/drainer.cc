@@ -93,16 +93,20 @@ bool may_arrive(const Vm& vm, const Host& host) {
 
 bool must_end_now(const Drain& drain, const Context& context) {
   if (!drain.record.out_of_time() || context.fleet.cordons_with_joined_hosts().contains(drain.name)) return false;
-  // No VM comes to a host whose drain has run its course. The cordon has already turned back those that it can.
+  bool has_arrivals = false;
   for (const std::string& name : drain.hosts) {
     const Host& host = context.fleet.hosts().at(name);
-    if (std::ranges::any_of(host.vms, [&](const Vm* vm) { return may_arrive(*vm, host); })) return false;
+    for (const Vm* vm : host.vms) {
+      // Its report could not account for that one, which comes with no migration.
+      if (migration::restart_destination(vm->record) == name) return false;
+      has_arrivals |= may_arrive(*vm, host);
+    }
   }
   const auto is_unfinished = [&](const std::string& name) {
     return context.fleet.unfinished_migrations().contains(name);
   };
   return time_past_limit(drain, context.clock) >= kTimeToCancel ||
-         std::ranges::none_of(context.fleet.migrations_of_drain(drain.name), is_unfinished);
+         (!has_arrivals && std::ranges::none_of(context.fleet.migrations_of_drain(drain.name), is_unfinished));
 }
 
 constexpr Revision kNotYetWritten = std::numeric_limits<Revision>::max();
@@ -364,8 +368,12 @@ void Drainer::add_weights(const Drain& drain, double scale, Weights& weights) co
     return std::max(scale * source.bytes_left().real() / most.real(), kLeastWeight);
   };
   std::vector<RateClaim> claims;
+  const auto add_claim = [&](const std::string& host, double weight) {
+    const cluster::Traffic& traffic = helpers_.reports.of_host(host).traffic;
+    claims.push_back({weight_under_a_cap(weight, traffic), demand_of(traffic)});
+  };
   for (const auto& [host, source] : job.sources) {
-    if (source.sending) claims.push_back({weight_of(source), demand_of(helpers_.reports.of_host(host).traffic)});
+    if (source.sending) add_claim(host, weight_of(source));
   }
   const Rate cap = payload_of(Fleet::drain_cap(drain));
   // The moves that make room are under the cap too.
@@ -373,11 +381,11 @@ void Drainer::add_weights(const Drain& drain, double scale, Weights& weights) co
   for (const auto& [host, source] : job.sources) {
     if (cap.known()) clearing.insert(source.clearing.begin(), source.clearing.end());
   }
-  for (const std::string& host : clearing) claims.push_back({1, demand_of(helpers_.reports.of_host(host).traffic)});
+  for (const std::string& host : clearing) add_claim(host, 1);
   const std::vector<Rate> caps = divide(cap, claims);
   // A host should have its weight before its first attempt, unless most hosts will not be sending for a long time.
   const bool ahead = job.sources.size() <= context_.options.fleet_limit || cap.known();
-  const Rate to_start_with{cap.bytes_per_s / static_cast<double>(job.sources.size())};
+  const Rate to_start_with{cap.bytes_per_s / static_cast<double>(job.sources.size() + clearing.size())};
   // A controller that does not hear the planner gives each of its hosts an equal part.
   const bool may_differ = helpers_.membership.is_heard_by_all();
   const auto give = [&](const std::string& host, double share, Rate part) {

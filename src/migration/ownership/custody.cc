@@ -213,7 +213,7 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   // The VM must not be listed as running meanwhile.
   if (wish && wish->kind() == Change::POWERED_OFF && awaits_claim(*wish) && !claim_.obstacle().why().empty())
     wish = change(Change::STOPPED, 0);
-  if (wish && awaits_claim(*wish)) wish.reset();
+  if (wish && awaits_claim(*wish)) wish = notice_of(*wish);
   if (!wish) wish = report_start();
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
 
@@ -258,7 +258,7 @@ Time Custody::advance_destination(Time now, Actions& actions) {
   if (open) destination_->on_record(record().attempt(), actions);
   destination_->on_claim(claim_.receiver(), claim_.obstacle().why(), actions);
   if (claim_.holds_alone()) destination_->on_claimed(actions);
-  if (withholds_turn(now) && claim_.is_cut_off(now, kTurnWaitsForStorage))
+  if (would_withhold_turn(now) && claim_.is_cut_off(now, kTurnWaitsForStorage))
     destination_->drop_for_storage(claim_.obstacle().why(), actions);
   const Time due = destination_->advance(now, actions);
   if (destination_->ending() && process_ == Process::kIncoming) {

@@ -1,0 +1,45 @@
+"""One second of a dark link fails the migration of a guest that needs a short throttle.
+
+Trigger: the guest moves in about 2 s, with 300 ms of throttling. Just as it is throttled, the path to the destination
+drops everything for a second.
+
+What happens: the throttle is lifted only once the link is called down, which takes 3 s or a newer link. So the guest
+spends its whole allowance while nothing lands. The transfer resumes, and fails as `stalled` at half time.
+
+What should: a broken link in precopy does not fail a migration (promises.md), and "the guest is not throttled
+meanwhile" (design.md, "Resuming a transfer").
+
+With --control nothing is dropped.
+"""
+
+import sys
+import time
+
+from rig.data_path import in_own_network, peer_port, sh, slow_down_path_to
+from rig.migration_probe import OVER, Lab, outcome
+
+VM = """memory_mib = 16
+dirty_mib_s = 150
+hot_fraction = 0.55"""
+
+
+def main():
+    with Lab("--hosts", 2) as lab:
+        slow_down_path_to(lab, "host-1", "200mbit")
+        rule = ["INPUT", "-p", "tcp", "--dport", peer_port(lab, "host-1"), "-j", "DROP"]
+        name = lab.begin(lab.create("db", "host-0", VM), "--deadline", "30s")
+        give_up = time.monotonic() + 20
+        while not lab.log("host-0", '"throttled"'):
+            assert time.monotonic() < give_up, "it needed no throttle"
+            time.sleep(0.005)
+        if "--control" not in sys.argv:
+            sh("iptables", "-A", *rule)
+            time.sleep(1)
+            sh("iptables", "-D", *rule)
+        ended = lab.await_end(name, 50)
+        print(outcome(ended), ended["tally"])
+        assert ended["state"] in OVER
+        return ended["state"] == "FAILED"
+
+
+in_own_network(main)
