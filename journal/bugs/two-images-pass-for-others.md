@@ -10,8 +10,7 @@ fixes for images.
 old guest's kernel counts as its own only if neither it nor its folders have changed status since the guest started, or if QEMU
 has the same bytes in its memory.
 
-**Test.** `tests/qemu/test_images.py`. An older copy with the very same bytes still passes, which the guest cannot notice; that test
-is still expected to fail.
+**Test.** `tests/qemu/test_images.py`. An older copy with the very same bytes still passes, which the guest cannot notice.
 
 **Cost.** On such storage, a new image that reuses a deleted disk's inode is refused until the old link is removed. If the agent
 may not read QEMU's memory, an old guest whose kernel was touched must restart before it moves.

@@ -169,17 +169,6 @@ def test_a_guest_of_the_last_release_does_not_move_onto_an_older_file_with_other
     await_refusal_by_host_1(cluster, "db")
 
 
-@needs_release("0ce8a3db")
-@pytest.mark.xfail(strict=True, reason="an old process's kernel cannot be told from an older copy with the same bytes")
-def test_a_guest_of_the_last_release_does_not_move_onto_a_kernel_that_is_older_than_itself(cluster, images):
-    shutil.copy(images / "kernel", images / "next")
-    run_agent_as(cluster, "host-0", programs_of("0ce8a3db") / "baton-host")
-    create(cluster, "db", *EVERY_KIND)
-    run_agent_as(cluster, "host-0", PROGRAMS / "baton-host")
-    (images / "next").rename(images / "kernel")
-    await_refusal_by_host_1(cluster, "db")
-
-
 def moved_with_a_link_left(old, new):
     old.rename(new)
     old.symlink_to(new.name)
