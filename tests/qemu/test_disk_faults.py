@@ -65,13 +65,10 @@ def test_a_guest_is_not_paused_for_a_flush_that_its_budget_has_no_time_for(guest
     assert_sound(guest)
 
 
-@pytest.mark.xfail(reason="nothing cuts QEMU's flush short; it may also be over before the storage turns slow")
-def test_a_pause_keeps_its_budget_though_the_storage_turns_slow_within_it(guest, disk):
-    give_test_points(guest.cluster, "host-0")
+@pytest.mark.xfail(reason="nothing cuts QEMU's flush short")
+def test_a_pause_keeps_its_budget_though_only_the_flush_within_it_is_slow(guest, disk):
     guest.type("dd if=/bin/busybox of=/dev/vda bs=64k seek=100 count=1 oflag=direct")
     guest.stat()
-    with held(guest.cluster, "db", "host-1", "host-0", "paused", ("--pause-budget", "3s")) as migration:
-        disk.flush_s = 4
-    ended = guest.cluster.await_state("migration", migration, "COMPLETED", "FAILED")
-    disk.flush_s = 0
-    assert int(ended["tally"]["pause_us"]) <= 3_000_000
+    disk.writers_flush_s = 4
+    ended = guest.cluster.json("migrate", "db", "--pause-budget", "3s", status=None)
+    assert int(ended["tally"]["pause_us"]) <= 3_000_000 and not ended["tally"]["pauses_undone"]

@@ -18,6 +18,8 @@ class FaultyFile:
     def __init__(self, path):
         self.path = path
         self.reads_to_fail = self.failed_reads = self.flush_s = 0
+        # Added for a descriptor that is open for writing.
+        self.writers_flush_s = 0
 
     def __enter__(self):
         if os.geteuid() != 0 or not os.access("/dev/fuse", os.W_OK):
@@ -55,9 +57,9 @@ class FaultyFile:
             size = os.fstat(self.file).st_size
             return bytes(16) + struct.pack("<6Q10I", 1, size, 0, 0, 0, 0, 0, 0, 0, 0o100600, 1, 0, 0, 0, 4096, 0)
         if operation == OPEN:
-            return struct.pack("<Q2I", 0, DIRECT_IO, 0)
+            return struct.pack("<Q2I", arguments[0] & os.O_ACCMODE, DIRECT_IO, 0)
         if operation == FSYNC:
-            time.sleep(self.flush_s)
+            time.sleep(self.flush_s + (self.writers_flush_s if arguments[0] else 0))
             return b""
         if operation not in (READ, WRITE):
             raise OSError(errno.ENOSYS, "")
