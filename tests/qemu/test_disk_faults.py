@@ -1,6 +1,8 @@
 """A real guest whose disk fails or is slow as it changes hosts."""
 
+import contextlib
 import math
+import time
 
 import pytest
 from support.cluster import eventually
@@ -69,6 +71,16 @@ def test_a_guest_is_not_paused_for_a_flush_that_its_budget_has_no_time_for(guest
 def test_a_pause_keeps_its_budget_though_only_the_flush_within_it_is_slow(guest, disk):
     guest.type("dd if=/bin/busybox of=/dev/vda bs=64k seek=100 count=1 oflag=direct")
     guest.stat()
+    guest.type("while sleep 0.1; do echo tick; done")
     disk.writers_flush_s = 4
-    ended = guest.cluster.json("migrate", "db", "--pause-budget", "3s", status=None)
-    assert int(ended["tally"]["pause_us"]) <= 3_000_000 and not ended["tally"]["pauses_undone"]
+    guest.cluster.run("migrate", "db", "--pause-budget", "2s", "--no-wait")
+    console, longest_silence = guest.cluster.dir / "host-0/run/db/console.log", 0
+
+    def has_ended():
+        nonlocal longest_silence
+        with contextlib.suppress(FileNotFoundError):
+            longest_silence = max(longest_silence, time.time() - console.stat().st_mtime)
+        return not guest.shown()["migration"]
+
+    eventually(has_ended, "the migration to end")
+    assert longest_silence < 3
