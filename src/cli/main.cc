@@ -67,8 +67,8 @@ void add_global_flags(CLI::App& app, Context::Flags& flags) {
   // names the journal entry.
   app.add_flag("--insecure", flags.insecure, "Use no TLS")->excludes(certs);
   add_duration(
-      app, "--timeout", [&](Duration timeout) { flags.timeout = timeout; },
-      "How long to keep trying for an answer (default 15s)");
+      app, "--timeout", [&](Duration timeout) { flags.longest_wait = flags.timeout = timeout; },
+      "How long to try for an answer (default 15s), and then to wait for the result");
   app.add_option("--idempotency-key", flags.idempotency_key, "A change repeated with the same key is made only once")
       ->type_name("KEY")
       ->check(not_empty());

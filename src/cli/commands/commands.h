@@ -11,10 +11,11 @@ class BackendFlags;
 using Stub = Client::Stub;
 
 // Looks at a VM until `settled` says so, and throws if that takes too long.
-void wait_until(const std::string& what, const std::function<bool()>& settled);
+void wait_until(Context& context, const std::string& what, const std::function<bool()>& settled);
 // The same as wait_until, after a change. A store that has lost the change can look as if it had taken effect, so
 // `repeat` then makes the call again, with its key.
-void await_effect(const std::string& what, const std::function<bool()>& settled, const std::function<void()>& repeat);
+void await_effect(Context& context, const std::string& what, const std::function<bool()>& settled,
+                  const std::function<void()>& repeat);
 bool is_running(const v1::Vm& vm);
 // It should run, and is not known to.
 bool is_down(const v1::Vm& vm);

@@ -80,6 +80,13 @@ std::string Context::advice_on_repeating() const {
   return advice + "--idempotency-key " + flags.idempotency_key;
 }
 
+void Context::limit_wait(const std::string& what) {
+  const Time now = Time::clock::now();
+  if (!waits_since_) waits_since_ = now;
+  if (flags.longest_wait && now - *waits_since_ >= *flags.longest_wait)
+    throw Error(Exit::kFailed, fmt::format("after {}, {}", to_string(*flags.longest_wait), what));
+}
+
 void Context::print(const View& view) const {
   cli::print(flags.json ? view.json + "\n" : view.text);
 }

@@ -43,6 +43,8 @@ class Context {
     std::string certs;
     bool insecure = false;
     Duration timeout = 15s;
+    // The same, if it was given.
+    std::optional<Duration> longest_wait;
     std::string idempotency_key;
     std::vector<std::string> etags;
     bool json = false;
@@ -74,6 +76,8 @@ class Context {
                                  const std::function<std::string(Client&, const std::string&)>& read);
   // For a command that got no answer. A repeat must quote what this one saw, or it could undo what was done since.
   std::string advice_on_repeating() const;
+  // Called on each turn of a wait for some result. Throws, saying `what`, once the command has waited for --timeout.
+  void limit_wait(const std::string& what);
 
   void print(const View& view) const;
   // For people only: JSON output leaves it out.
@@ -85,6 +89,7 @@ class Context {
 
  private:
   std::optional<Client> client_;
+  std::optional<Time> waits_since_;
   bool has_used_key_ = false;
   bool awaits_etag_ = false;
 };

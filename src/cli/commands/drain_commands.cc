@@ -30,7 +30,10 @@ v1::Drain follow(Context& context, const std::string& name) {
   v1::Drain drain;
   context.follow([&] {
     drain = context.client().get(&Stub::GetDrain, name);
-    if (!is_over(drain)) return View{progress(drain) + some_migrations(context, drain), to_json(drain)};
+    if (!is_over(drain)) {
+      context.limit_wait(fmt::format("the drain goes on; see 'baton drain show {}'", name));
+      return View{progress(drain) + some_migrations(context, drain), to_json(drain)};
+    }
     context.exit = exit_for(drain);
     return View{outcome(drain), to_json(drain), true};
   });

@@ -15,6 +15,8 @@ v1::Migration follow(Context& context, const std::string& name) {
   context.follow([&] {
     migration = high_water(context.client().get(&Stub::GetMigration, name));
     const bool over = is_over(migration);
+    if (!over)
+      context.limit_wait(fmt::format("the migration goes on; see 'baton migration explain {}'", migration.name()));
     return View{over ? explain(migration).text() : progress(migration), to_json(migration), over};
   });
   return migration;

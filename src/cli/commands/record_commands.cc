@@ -93,7 +93,7 @@ void end(Context& context, const v1::UnrecordedVmRequest& request) {
     gone = gone && state != v1::Host::UNREACHABLE;
     return gone || state != v1::Host::UP;
   };
-  await_effect(request.name() + " is still being ended", settled,
+  await_effect(context, request.name() + " is still being ended", settled,
                [&] { client.call(&Stub::EndUnrecordedVm, request); });
   const char* outcome = gone ? "is ended" : "will be ended when that host returns";
   context.print({fmt::format("The copy of {} on {} {}.\n", request.name(), request.host(), outcome), to_json(copy)});

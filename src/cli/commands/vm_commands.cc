@@ -87,7 +87,7 @@ v1::Vm await_start(Context& context, const v1::CreateVmRequest& request) {
   const std::string& name = request.name();
   v1::Vm vm;
   Time last_starting = Time::clock::now();
-  wait_until(name + " is still starting", [&] {
+  wait_until(context, name + " is still starting", [&] {
     vm = look_at_created(context.client(), request);
     if (vm.state() == v1::Vm::STARTING) last_starting = Time::clock::now();
     if (vm.state() == v1::Vm::UNKNOWN) return Time::clock::now() >= last_starting + kTimeToReattach;
@@ -268,7 +268,7 @@ void delete_vms(Context& context, const DeleteArguments& arguments) {
   for (const v1::ChangeRequest& request : requests) {
     if (arguments.no_wait) break;
     await_effect(
-        request.name() + " is still being deleted", [&] { return is_gone(context, request.name()); },
+        context, request.name() + " is still being deleted", [&] { return is_gone(context, request.name()); },
         [&] { require_deleting(context.client().call(&Stub::DeleteVm, request)); });
   }
   if (arguments.no_wait) std::ranges::for_each(vms, require_deleting);
@@ -287,18 +287,20 @@ void add_delete(CLI::App& vm, Context& context) {
 
 }  // namespace
 
-void wait_until(const std::string& what, const std::function<bool()>& settled) {
+void wait_until(Context& context, const std::string& what, const std::function<bool()>& settled) {
   constexpr Duration kLookEvery = 50ms;
   constexpr Duration kPatience = 2min;
   const Time give_up = std::chrono::steady_clock::now() + kPatience;
   for (; !settled(); std::this_thread::sleep_for(kLookEvery)) {
-    if (std::chrono::steady_clock::now() < give_up) continue;
+    context.limit_wait(what + "; 'baton vm show' says why");
+    if (context.flags.longest_wait || std::chrono::steady_clock::now() < give_up) continue;
     throw Error(Exit::kFailed, fmt::format("{} after {}; 'baton vm show' says why", what, to_string(kPatience)));
   }
 }
 
-void await_effect(const std::string& what, const std::function<bool()>& settled, const std::function<void()>& repeat) {
-  wait_until(what, settled);
+void await_effect(Context& context, const std::string& what, const std::function<bool()>& settled,
+                  const std::function<void()>& repeat) {
+  wait_until(context, what, settled);
   try {
     repeat();
   } catch (const Error& error) {
@@ -307,7 +309,7 @@ void await_effect(const std::string& what, const std::function<bool()>& settled,
                 "the store has lost the record of this command, which may not have been carried out; "
                 "see 'baton cluster show' and 'baton vm list'");
   }
-  wait_until(what, settled);
+  wait_until(context, what, settled);
 }
 
 bool is_running(const v1::Vm& vm) {

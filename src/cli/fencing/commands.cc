@@ -71,7 +71,7 @@ MethodsByHost methods_in(const DeviceArguments& given) {
 v1::Host await_check(Context& context, const std::string& name) {
   const auto has_verdict = [](const v1::PowerMethod& method) { return method.checked() || !method.problem().empty(); };
   v1::Host host;
-  wait_until("the devices of " + name + " have not been checked", [&] {
+  wait_until(context, "the devices of " + name + " have not been checked", [&] {
     host = context.client().get(&Stub::GetHost, name);
     return host.state() != v1::Host::UP || std::ranges::all_of(host.power().methods(), has_verdict);
   });

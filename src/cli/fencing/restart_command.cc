@@ -39,7 +39,7 @@ void restart(Context& context, RestartArguments given) {
     return is_running(vm) ? vm.epoch() > ended.epoch() : !is_down(vm);
   };
   if (!given.no_wait) {
-    await_effect(request.name() + " has not started again", is_settled,
+    await_effect(context, request.name() + " has not started again", is_settled,
                  [&] { vm = context.client().call(&Stub::RestartVm, request); });
     require_running(vm, "restarted");
     if (request.elsewhere() && vm.host() == ended.host() && !was_over)

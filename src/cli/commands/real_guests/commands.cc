@@ -31,7 +31,7 @@ void change_power(Context& context, const PowerArguments& arguments, PowerCall c
       if (vm.state() == v1::Vm::DELETING) throw Error(Exit::kFailed, request.name() + " has since been deleted");
       return is_settled(vm = context.client().get(&Stub::GetVm, request.name()));
     };
-    await_effect(request.name() + otherwise, look, [&] { vm = context.client().call(call, request); });
+    await_effect(context, request.name() + otherwise, look, [&] { vm = context.client().call(call, request); });
   }
   context.print(list_view(std::vector{vm}));
 }
