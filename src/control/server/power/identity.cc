@@ -42,8 +42,8 @@ bool ipmi_names(const std::string& uuid, const AgentOptions& options) {
   std::vector<std::string> command{passed.at("ipmitool_path"), "-I", is_set(options, "lanplus") ? "lanplus" : "lan",
                                    "-R", "2"};
   const std::pair<const char*, const char*> flags[] = {
-      {"ip", "-H"},     {"ipport", "-p"},  {"target", "-t"},         {"username", "-U"},        {"auth", "-A"},
-      {"cipher", "-C"}, {"privlvl", "-L"}, {"hexadecimal_kg", "-y"}, {"ipmitool_timeout", "-N"}};
+      {"ip", "-H"},   {"ipport", "-p"}, {"target", "-t"},  {"username", "-U"},
+      {"auth", "-A"}, {"cipher", "-C"}, {"privlvl", "-L"}, {"ipmitool_timeout", "-N"}};
   for (const auto& [key, flag] : flags) {
     if (passed.contains(key)) command.insert(command.end(), {flag, passed.at(key)});
   }

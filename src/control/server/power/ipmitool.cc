@@ -3,23 +3,29 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/strip.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <filesystem>
+#include <stdexcept>
 
 namespace baton::control {
 namespace {
 
 constexpr const char* kAsked = "BATON_AS_IPMITOOL";
 
-// Empty if it is not hexadecimal, or has a zero byte, which no variable can hold. ipmitool pads a key with zeros.
-std::string key_for_environment(const std::string& hexadecimal) {
-  if (hexadecimal.size() % 2 != 0 || !std::ranges::all_of(hexadecimal, absl::ascii_isxdigit)) return {};
+// No variable can hold a zero byte. ipmitool pads a key with zeros.
+std::string key_for_environment(absl::string_view hexadecimal) {
+  absl::ConsumePrefix(&hexadecimal, "0x");
+  if (hexadecimal.size() % 2 != 0 || !std::ranges::all_of(hexadecimal, absl::ascii_isxdigit))
+    throw std::runtime_error("its hexadecimal_kg is not an even number of hexadecimal digits");
   std::string key = absl::HexStringToBytes(hexadecimal);
   key.erase(key.find_last_not_of('\0') + 1);
-  return key.find('\0') == std::string::npos ? key : "";
+  if (key.find('\0') != std::string::npos)
+    throw std::runtime_error(
+        "its hexadecimal_kg has a zero byte, so ipmitool would show it to every user; change the key");
+  return key;
 }
 
 }  // namespace
@@ -31,15 +37,13 @@ bool runs_ipmitool(std::string_view agent) {
 }
 
 std::vector<std::string> hide_ipmi_secrets(AgentOptions& options) {
-  // Unlike the program's own path, this has no space in it, and outlasts an upgrade.
-  options["ipmitool_path"] = std::filesystem::canonical("/proc/self") / "exe";
+  options["ipmitool_path"] = own_program();
   std::vector<std::string> variables{std::string(kAsked) + "=1", "IPMI_PASSWORD=" + options["password"]};
   options.erase("password");
   const auto hexadecimal = options.find("hexadecimal_kg");
   const std::string key = hexadecimal == options.end() ? "" : key_for_environment(hexadecimal->second);
-  if (key.empty()) return variables;
-  variables.push_back("IPMI_KGKEY=" + key);
-  options.erase(hexadecimal);
+  if (!key.empty()) variables.push_back("IPMI_KGKEY=" + key);
+  options.erase("hexadecimal_kg");
   return variables;
 }
 

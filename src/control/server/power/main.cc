@@ -20,6 +20,7 @@
 #include "control/server/power/answer.h"
 #include "control/server/power/identity.h"
 #include "control/server/power/ipmitool.h"
+#include "control/server/power/snmp_tools.h"
 
 namespace baton::control {
 namespace {
@@ -118,6 +119,16 @@ AgentOptions options_from(std::span<char*> arguments, const std::string& agent) 
   return options;
 }
 
+// Every user of the machine can read a process's arguments. Returns the variables with which the agent must be run.
+std::vector<std::string> hide_secrets(const std::string& agent, AgentOptions& options) {
+  if (runs_ipmitool(agent)) return hide_ipmi_secrets(options);
+  if (runs_snmp_tools(agent)) return hide_snmp_secrets(options);
+  if (agent == "fence_vmware")
+    throw std::runtime_error(
+        "its agent would show the password to every user; use fence_vmware_rest or fence_vmware_soap");
+  return {};
+}
+
 [[noreturn]] void run(std::span<char*> arguments) {
   end_by(std::stoll(arguments[kDeadline]));
   const std::string agent = std::filesystem::path(arguments[kAgent]).filename();
@@ -129,7 +140,7 @@ AgentOptions options_from(std::span<char*> arguments, const std::string& agent) 
   const bool cuts = std::string_view(arguments[kAction]) == "off";
   std::string input = cuts ? "action=off\n" : "action=status\n";
   AgentOptions passed = options;
-  const auto variables = runs_ipmitool(agent) ? hide_ipmi_secrets(passed) : std::vector<std::string>{};
+  const auto variables = hide_secrets(agent, passed);
   for (const auto& [key, value] : passed) {
     const char* const quote = is_plain_value(value) ? "" : "\"";
     input.append(key).append("=").append(quote).append(value).append(quote).append("\n");
@@ -147,6 +158,7 @@ AgentOptions options_from(std::span<char*> arguments, const std::string& agent) 
 int main(int argc, char** argv) {
   using namespace baton::control;
   become_ipmitool_if_asked({argv, static_cast<size_t>(argc)});
+  run_snmp_tool_if_asked({argv, static_cast<size_t>(argc)});
   baton::answer_version_flag("baton-power", argc, argv);
   if (argc < kFirstOption || ::getpgrp() != ::getpid()) {
     std::fputs("baton-power is a part of a controller, which baton-controller starts. See `baton fencing --help`.\n",

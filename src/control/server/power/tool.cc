@@ -8,6 +8,7 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 
+#include <filesystem>
 #include <ranges>
 
 #include "base/descriptor.h"
@@ -66,6 +67,10 @@ std::string ToolResult::complaint(const AgentOptions& options) const {
     return line.substr(0, kLongestComplaint);
   }
   return "it ended with status " + std::to_string(status);
+}
+
+std::string own_program() {
+  return std::filesystem::canonical("/proc/self") / "exe";
 }
 
 ToolResult run_tool(const std::vector<std::string>& command, const std::string& input,

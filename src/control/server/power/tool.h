@@ -20,6 +20,9 @@ struct ToolResult {
   std::string complaint(const AgentOptions& options) const;
 };
 
+// A path of baton-power that has no space in it, and outlasts an upgrade.
+std::string own_program();
+
 // It gets no environment but PATH, LC_ALL and `variables`. Throws std::system_error.
 ToolResult run_tool(const std::vector<std::string>& command, const std::string& input,
                     std::vector<std::string> variables = {});
