@@ -124,6 +124,8 @@ std::optional<PowerHold> Fencer::advance(Suspect& suspect) {
   const bool is_due = wait_left(host) <= 0s && !seems_alive;
   set_about_to_be_fenced(suspect, suspect.off_by() && !seems_alive && wait_left(host) <= kMissedApart);
   std::optional<PowerHold> partition = suspect.off_by() ? std::nullopt : partition_around(suspect);
+  // Only a host that might be cut, so that an outage of thousands costs no dials.
+  if (!suspect.off_by() && !suspect.was_in_partition && holds_up_a_vm(host)) helpers_.second_opinion.knock_at(host);
 
   const MethodResult* off = suspect.off_by();
   // Only the operator's word says that it is this host's, so a beat gets the time to show that it is not.

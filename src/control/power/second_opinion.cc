@@ -49,7 +49,9 @@ void SecondOpinion::send_questions() {
     if (watch == watches_.end() || !std::exchange(watch->second.queued, false)) continue;
     watch->second.last_asked = context_.now();
     if (!watch->second.first_asked) watch->second.first_asked = context_.now();
-    question.add_beats()->set_host(watch->first);
+    cluster::Beat& asked = *question.add_beats();
+    asked.set_host(watch->first);
+    asked.set_peer_address(std::exchange(watch->second.peer_address, {}));
   }
   if (!queue_.empty()) alarm_.ring_within(kAskEvery);
   if (question.beats().empty()) return;
@@ -90,7 +92,7 @@ void SecondOpinion::take(const cluster::Beats& answer) {
     if (found == watches_.end()) continue;
     Watch& watch = found->second;
     const bool has_changed = watch.beat && watch.beat->stamp() != beat.stamp();
-    if (has_changed) watch.alive_at = now;
+    if (has_changed || beat.answers_peers()) watch.alive_at = now;
     if (!watch.beat || has_changed || now - watch.same_until > kLongestBreak) watch.same_since = now;
     watch.same_until = std::max(watch.same_until, asked);
     watch.beat = beat;

@@ -1,7 +1,8 @@
 // Whether a silent host still runs, by its beat on the shared storage (host/beat/beat_file.h).
 //
 // Controllers have no mount. So the planner asks every controller, and each asks two of its hosts: a different one each
-// time, and the last that could read a beat. Any change that any of those witnesses sees is a sign of life.
+// time, and the last that could read a beat. Any change that any of those witnesses sees is a sign of life. So is
+// an answer to their dialling it, for a host that has lost the storage too.
 #pragma once
 
 #include <deque>
@@ -13,7 +14,7 @@ namespace baton::control {
 class SecondOpinion {
  public:
   struct Opinion {
-    // When its beat was last seen to change.
+    // When its beat was last seen to change, or its agent last answered a peer.
     Time alive_at = Time::min();
     // Its present run has a beat, which has been read without a break until now, and has missed five turns.
     bool has_stopped = false;
@@ -33,6 +34,8 @@ class SecondOpinion {
 
   // Also has the beat read again. Call it about once a second, until forget().
   Opinion on(const Host& host);
+  // Has the witnesses of the next question dial it too.
+  void knock_at(const Host& host) { watches_[host.name].peer_address = host.record.spec().peer_address(); }
   void forget(const Host& host) { watches_.erase(host.name); }
 
   void on_answer(const Host& witness, const cluster::Beats& answer);
@@ -41,6 +44,7 @@ class SecondOpinion {
  private:
   struct Watch {
     bool queued = false;
+    std::string peer_address;
     std::optional<Time> first_asked;
     Time last_asked;
     Time wanted_at;

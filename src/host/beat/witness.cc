@@ -17,13 +17,15 @@ void Witness::read(const cluster::Beats& question) {
   for (const cluster::Beat& asked : question.beats()) {
     if (!is_valid_name(asked.host())) continue;
     ++awaited_;
-    auto on_file = [this, host = asked.host()](const storage::Result& result) {
+    const bool answers = !asked.peer_address().empty() && knock_(HostName{asked.host()}, asked.peer_address());
+    auto on_file = [this, answers, host = asked.host()](const storage::Result& result) {
       if (const std::optional<BeatFile> file = BeatFile::parse(result.content)) {
         cluster::Beat& beat = *answer_.add_beats();
         beat.set_host(host);
         beat.set_run(file->run);
         beat.set_interval_ms(file->interval_ms);
         beat.set_stamp(file->stamp);
+        beat.set_answers_peers(answers);
       }
       on_result();
     };
