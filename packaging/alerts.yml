@@ -174,6 +174,13 @@ groups:
         annotations:
           summary: "Hosts with a power device that fails its check: {{ $value }}. See `baton fencing show`."
 
+      - alert: BatonControllerDown
+        expr: up == 0 and on (job, instance) last_over_time(baton_controller_planner[7d])
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The controller at {{ $labels.instance }} does not answer. Start it, or stop scraping it if it is retired."
+
       - alert: BatonControllerUnreached
         expr: baton_controllers_unreached > 0
         for: 5m

@@ -33,12 +33,16 @@ def test_the_snmp_tools_get_their_secrets_in_another_way(tmp_path, version):
     for tool in ("snmpget", "snmpwalk"):
         (tmp_path / tool).write_text(f'#!/bin/sh\necho "$*" >>{tmp_path}/calls\nexec {shutil.which(tool)} -r0 "$@"\n')
         (tmp_path / tool).chmod(0o755)
+    agent = tmp_path / "fence_apc_snmp"
+    paths = f"echo snmpget_path={tmp_path}/snmpget; echo snmpwalk_path={tmp_path}/snmpwalk"
+    agent.write_text(f"#!/bin/sh\n({paths}; cat) | {AGENTS / agent.name}\n")
+    agent.chmod(0o755)
     community = '#a "s3cret\\ one'
     credentials = f"community={community}\nusername=fence\npassword=s3cret-two\nsnmp_priv_passwd=s3cret-three\n"
     with socket.socket(type=socket.SOCK_DGRAM) as device:
         device.bind(("127.0.0.1", 0))
         options = f"ipport={device.getsockname()[1]}", "plug=1", f"snmp_version={version}", "shell_timeout=100"
-        answer, _ = start_call(tmp_path, "fence_apc_snmp", credentials, *options).communicate()
+        answer, _ = start_call(tmp_path, agent, credentials, *options).communicate()
         request = device.recv(4096, socket.MSG_DONTWAIT)
     assert (community.encode() in request) == (version != "3")
     assert "s3cret" not in (tmp_path / "calls").read_text() + answer

@@ -74,6 +74,20 @@ tests:
           - { labels: '{alertname="BatonVmsCannotStart"}', value: 1 }
           - { labels: '{alertname="BatonHostsUnreachable"}', value: 1 }
 
+  - name: one controller of two dies, and so does a host that is scraped with them
+    interval: 1m
+    input_series:
+      - { series: 'baton_controller_planner{job="baton",instance="a"}', values: "1x60" }
+      - { series: 'baton_controller_planner{job="baton",instance="b"}', values: "0x9 stale" }
+      - { series: 'up{job="baton",instance="a"}', values: "1x60" }
+      - { series: 'up{job="baton",instance="b"}', values: "1x9 0x50" }
+      - { series: 'up{job="baton",instance="host"}', values: "1x9 0x50" }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BatonControllerDown",alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{instance="b"}', value: 1 }
+
   - name: a rollout whose hosts each take most of an hour, and which then stands still and halts
     interval: 1m
     input_series:
