@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "host/agent.h"
+#include "storage/claim_files.h"
 
 namespace baton::host {
 namespace {
@@ -22,6 +23,7 @@ void Agent::complete_hello(cluster::Hello& hello) {
   hello.set_cluster_id(facts_.cluster.value);
   *hello.mutable_seen() = options_.position;
   hello.set_processes(facts_.processes);
+  hello.set_heeds_backed_up(true);
 }
 
 // Returns false, having hung up, if the controller is another cluster's.
@@ -52,6 +54,19 @@ void Agent::on_welcome(const cluster::Welcome& welcome) {
     vm.custody.forget_record();
     touch(vm);
   }
+}
+
+void Agent::read_listed_runs() {
+  if (std::exchange(reading_listed_runs_, true)) return;
+  const auto on_read = [this](const storage::Result& result) {
+    reading_listed_runs_ = false;
+    if (superseded_) return;
+    claims::Runs runs;
+    if (!storage::from_text(result.content, runs)) runs.Clear();
+    session_.on_listed_runs(now(), std::move(runs));
+    settle();
+  };
+  ports_.storage.read_newest(storage::runs_folder(facts_.name.value), 0, lifetime_.guard(on_read));
 }
 
 void Agent::register_on_storage() {
@@ -89,6 +104,13 @@ void Agent::sync_position() {
         message.set_synced_revision(revision);
         session_.send(std::move(message));
       });
+}
+
+void Agent::mark_journal(const VmName& name, const journal::Appended& appended) {
+  const auto vm = vms_.find(name);
+  if (vm == vms_.end() || !appended.owner() || appended.may_have_shrunk()) return;
+  const cluster::VmRecord& record = vm->second.custody.record();
+  if (record.epoch() == appended.epoch()) journal_marks_.set(storage::mark_file(name, record), appended.length());
 }
 
 void Agent::start_again() {

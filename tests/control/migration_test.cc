@@ -70,6 +70,14 @@ TEST_F(MigrationTest, AnAttemptToACordonedHostIsGivenUpOnlyIfThereIsTimeForTwoLi
   EXPECT_TRUE(record("vm").attempt().unwanted());
 }
 
+TEST_F(MigrationTest, OneToAHostThatHasYetToCleanUpSaysSo) {
+  host("a").releases = false;
+  migrate("vm", "destination: 'b'");
+  complete("vm");
+  const std::string back = migrate("vm", "destination: 'a'");
+  EXPECT_EQ(migration(back).waiting_for(), "waiting for host a to clean up after an earlier attempt");
+}
+
 TEST_F(MigrationTest, BothHostsAreToldOfAnAttemptWithEverythingFilledIn) {
   migrate("vm", "destination: 'b' settings { deadline_ms: 5000 }");
   for (const char* name : {"a", "b"}) {

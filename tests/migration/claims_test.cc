@@ -1,4 +1,5 @@
 // What a host does, and tells the store, while the shared storage hangs or another host holds the claim.
+#include "storage/journal_marks.h"
 #include "tests/migration/script.h"
 
 namespace baton::migration {
@@ -61,6 +62,29 @@ TEST(ClaimedHandover, ARestartWaitsUntilTheEndOfTheProcessCanBeWritten) {
   EXPECT_THAT(host.record_is("owner: 'a' epoch: 5 restart_epoch: 5"), IsEmpty());
   EXPECT_THAT(host.wait(1s), IsEmpty());
   EXPECT_THAT(storage_returns(host), ElementsAre("kill"));
+}
+
+TEST(ClaimedHandover, NoVmStartsFromAJournalThatIsShorterThanItsMark) {
+  for (const uint64_t confirmed : {0, 1}) {
+    Script host{"a"};
+    storage::JournalMarks marks{host.storage().registry().storage()};
+    marks.set("vms/vm/journal-0-0", confirmed);
+    EXPECT_THAT(host.record_is("owner: 'a' epoch: 5"), ElementsAre("store RECOVER"));
+    EXPECT_EQ(host.recovered(5).at(0), confirmed == 0 ? "launch" : "store START_FAILED");
+  }
+}
+
+TEST(ClaimedHandover, AJournalsLatestMarkIsWrittenOnceTheStorageReturns) {
+  Script host{"a"};
+  storage::JournalMarks marks{host.storage().registry().storage()};
+  host.storage().failing = true;
+  marks.set("mark", 1);
+  marks.set("mark", 2);
+  host.wait(1s);
+  host.storage().failing = false;
+  marks.write_next();
+  host.wait(1s);
+  EXPECT_THAT(host.files()["mark"], HasSubstr("length: 2"));
 }
 
 TEST(ClaimedHandover, AnAdoptedVmWithNoClaimGetsOneBeforeItConfirmsAWrite) {

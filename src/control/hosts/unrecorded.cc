@@ -217,8 +217,11 @@ bool awaits_owner(const Host& host, const cluster::Copy& copy, const Context& co
 
 bool is_superseded(const std::string& host, const cluster::Copy& copy, const Context& context) {
   const Vm* vm = context.fleet.vm(copy.vm());
-  return copy.given_up() && vm && vm->record.id() == copy.vm_id() && context.is_current(vm->record) &&
-         vm->owner->name != host;
+  if (!vm || !copy.given_up() || vm->record.id() != copy.vm_id() || !context.is_current(vm->record)) return false;
+  // Its host may have been renamed.
+  const bool is_recorded =
+      migration::describes(vm->record, vm->owner->name, copy) && copy.epoch() == vm->record.epoch();
+  return vm->owner->name != host && (vm->owner->up() || !is_recorded);
 }
 
 std::string advice_on(const std::string& host, const cluster::Copy& copy, const Context& context) {
@@ -401,6 +404,9 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
     const cluster::Copy* stored = find_listed(host, copy.vm(), context_);
     copy.set_in_first_report(!host.accounted_for || (stands && host.unrecorded.cut_short()) ||
                              (stored && stored->in_first_report()));
+    // An agent that has restarted no longer knows it.
+    if (!copy.has_policy() && stored && stored->has_policy() && stored->vm_id() == copy.vm_id())
+      *copy.mutable_policy() = stored->policy();
     copy.set_end(has_order_to_end(host.unrecorded, copy, context_));
     bytes += copy.ByteSizeLong();
     if (bytes > kBytesInOneWrite || record.copies_size() == kMostCopiesStored) {

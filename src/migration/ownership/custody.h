@@ -128,10 +128,12 @@ class Custody {
   bool record_holds(AttemptNumber attempt) const { return attempt.is(record().attempt().number()); }
   bool owns() const;
   // See describes() in generations.h.
-  bool record_describes_process() const;
+  bool record_describes(const vm::Standing& process) const;
+  bool record_describes_process() const { return record_describes(standing_); }
   vm::Identity identity() const;
   // Only what tells the process from other copies.
-  cluster::Copy bare_copy() const;
+  static cluster::Copy bare_copy_of(const vm::Standing& process);
+  cluster::Copy bare_copy() const { return bare_copy_of(standing_); }
 
   const HostFacts& host_;
   storage::Claimant claim_;
@@ -151,10 +153,15 @@ class Custody {
 
   Process process_ = Process::kNone;
   vm::Standing standing_;
+  // Which copy a process is that has not said so itself; and the last whose guest switched itself off.
+  std::optional<vm::Standing> identified_;
+  std::optional<vm::Standing> powered_off_;
   bool unrecorded_ = false;
   // What an unrecorded process says of itself, once it has ended its attempt.
   bool asked_to_describe_ = false;
   std::optional<vm::Description> description_;
+  // From the last record of the process's VM, with that VM's id. It outlasts the record, for an adoption.
+  std::optional<std::pair<uint64_t, v1::VmPolicy>> last_policy_;
   bool checkpoints_deleted_ = false;
   // The newest attempt that the process has been told to renounce; that it has; that it was reinstated after.
   uint64_t renouncing_ = 0;
@@ -172,6 +179,7 @@ class Custody {
   uint32_t failed_starts_ = 0;
   // The epoch of the last process that this agent started in vain.
   uint64_t failed_epoch_ = 0;
+  bool journal_is_old_ = false;
   std::string trouble_;
   bool asked_to_shut_down_ = false;
   bool power_is_cut_ = false;
