@@ -122,3 +122,8 @@ def test_it_says_that_it_waits_for_room_only_if_its_reserve_is_in_the_way(cluste
     cluster.run("host", "cordon", host, "--reason", "a bad fan")
     cluster.run("rollout", "done", "kernel", host, "--lease", lease)
     assert "room: 50% must stay free" in cluster.run("rollout", "show", "kernel").stdout
+
+
+def test_the_reserve_for_restarts_is_written_as_a_rollouts_is(cluster):
+    cluster.run("fencing", "set", "--reserve", "5%")
+    assert cluster.json("fencing", "show")["policy"]["reserve_percent"] == 5

@@ -2,6 +2,8 @@
 #include "cli/commands/flags.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 
 #include <cmath>
 
@@ -30,6 +32,17 @@ CLI::Option* add_link_rate(CLI::App& command, const std::string& name, const std
   // Rounded up, so that a tiny cap is refused, and not taken for none.
   const auto set_bytes_per_s = [set](Rate rate) { set(static_cast<uint64_t>(std::ceil(rate.bytes_per_s))); };
   return add_rate(command, name, set_bytes_per_s, help)->type_name("RATE");
+}
+
+void add_percent(CLI::App& command, const std::string& name, const std::function<void(uint32_t)>& set,
+                 const std::string& help) {
+  const auto take = [name, set](const std::string& text) {
+    uint32_t percent = 0;
+    if (!absl::SimpleAtoi(absl::StripSuffix(absl::StripAsciiWhitespace(text), "%"), &percent))
+      throw CLI::ValidationError(name, "'" + text + "' is not a whole percentage, such as 5%");
+    set(percent);
+  };
+  command.add_option_function<std::string>(name, take, help)->type_name("PERCENT");
 }
 
 CLI::Validator not_empty() {

@@ -33,6 +33,10 @@ Arguments& on_run(CLI::App& command, Run run) {
 CLI::Option* add_link_rate(CLI::App& command, const std::string& name, const std::function<void(uint64_t)>& set,
                            const std::string& help);
 
+// With or without its sign.
+void add_percent(CLI::App& command, const std::string& name, const std::function<void(uint32_t)>& set,
+                 const std::string& help);
+
 // A string flag or argument that fills a field of a message.
 // A script's variable may be empty by mistake, and to leave a flag out often means "any" or "all".
 CLI::Validator not_empty();

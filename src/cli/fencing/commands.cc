@@ -39,11 +39,9 @@ void add_set(CLI::App& fencing, Context& context) {
   add_duration(
       command, "--period", [&](Duration period) { policy.set_period_ms(to_ms(period)); },
       "For --max-cuts (at first 1h)");
-  command
-      .add_option_function<uint32_t>(
-          "--reserve", [&](uint32_t percent) { policy.set_reserve_percent(percent); },
-          "The share of the fleet that new VMs and rollouts leave free for restarts (at first 0)")
-      ->type_name("PERCENT");
+  add_percent(
+      command, "--reserve", [&](uint32_t percent) { policy.set_reserve_percent(percent); },
+      "The share of the fleet that new VMs and rollouts leave free for restarts (at first 0)");
 }
 
 struct DeviceArguments {

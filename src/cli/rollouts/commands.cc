@@ -2,8 +2,6 @@
 // release.
 #include "cli/commands/commands.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/strip.h>
 #include <fmt/core.h>
 
 #include "cli/commands/policy_flags.h"
@@ -74,16 +72,9 @@ void add_limits(CLI::App& command, v1::RolloutLimits& limits) {
   add("--max-hosts", &v1::RolloutLimits::set_max_hosts, "At most this many hosts out of service at once (default 1)");
   add("--max-per-rack", &v1::RolloutLimits::set_max_per_rack, "At most this many of one rack");
   add("--max-failures", &v1::RolloutLimits::set_max_failures, "Halt once this many hosts have failed (default 1)");
-  const auto set_reserve = [&limits](const std::string& text) {
-    uint32_t percent = 0;
-    if (!absl::SimpleAtoi(absl::StripSuffix(absl::StripAsciiWhitespace(text), "%"), &percent))
-      throw CLI::ValidationError("--reserve", "'" + text + "' is not a whole percentage, such as 5%");
-    limits.set_reserve_percent(percent);
-  };
-  command
-      .add_option_function<std::string>("--reserve", set_reserve,
-                                        "Keep this share of the fleet's slots, memory and devices free, such as 5%")
-      ->type_name("SHARE");
+  add_percent(
+      command, "--reserve", [&limits](uint32_t percent) { limits.set_reserve_percent(percent); },
+      "Keep this share of the fleet's slots, memory and devices free, such as 5%");
 }
 
 void add_start(CLI::App& rollout, Context& context) {
