@@ -123,6 +123,7 @@ void Planner::on_obstacle(const std::string& name) {
 }
 
 void Planner::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  if (!released_.empty() && !before.leftovers().empty()) released_alarm_.ring_soon();
   stalled_starts_.forget(before.name());
   if (vm) return review_soon(vm->name);
   revisits_.erase(before.name());

@@ -37,7 +37,10 @@ void Outflow::on_status(const vm::DeviceStatus& status) {
   unread_ -= stream.unread;
   stream.unread = believable ? Bytes{status.initial_bytes() + status.dirty_bytes()} : Bytes{};
   unread_ += stream.unread;
+  if (believable && !stream.first_copy_end) stream.first_copy_end = stream.read + stream.unread.count();
   stream.initial_pending = believable && status.initial_bytes() > 0;
+  stream.unread_initial = believable ? Bytes{status.initial_bytes()} : Bytes{};
+  regrew_ |= believable && status.regrew();
   if (believable && status.regrew()) stream.latest_initial = Bytes{status.initial_bytes()};
   if (believable && !stream.initial_pending && !stream.first_batch_end) stream.first_batch_end = stream.read;
   if (!status.read()) return;
@@ -93,8 +96,22 @@ void Outflow::watch_for_flood() {
     behind |= stream.initial_pending || stream.sent < stream.initial_end;
   }
   // Memory does not count, since initial state may be kept waiting until most of that has gone.
-  if (!behind) initial_when_caught_up_ = initial_sent_;
+  if (!behind) {
+    initial_when_caught_up_ = initial_sent_;
+    losing_ground_.on_caught_up();
+  }
   flooding_ = initial_sent_ - initial_when_caught_up_ > once * kTimesOver || initial_sent_ > once * kTimesOverInAll;
+}
+
+void Outflow::watch_regrowths(Time now) {
+  if (std::exchange(regrew_, false)) {
+    Bytes pending;
+    for (const Stream& stream : streams_)
+      pending += stream.unread_initial + (Bytes{stream.initial_end} - Bytes{stream.sent});
+    // While its devices wait for its memory, that is what it gains.
+    if (!devices_held_) losing_ground_.on_regrowth(now, pending);
+  }
+  gains_nothing_ = losing_ground_.yields(now);
 }
 
 void Outflow::refresh() {
@@ -205,10 +222,16 @@ Bytes Outflow::round_left() const {
 
 bool Outflow::round_sent() const {
   const auto done = [&](const Stream& stream) {
-    return demand_.to_the_end ? stream.ended && stream.sent == stream.read
-                              : !stream.in_round && stream.sent >= stream.round_end;
+    return demand_.to_the_end ? stream.ended && stream.sent == stream.read : stream.round_sent();
   };
   return round_ > 0 && memory_.round_left().none() && std::ranges::all_of(streams_, done);
+}
+
+bool Outflow::first_copy_sent() const {
+  const auto done = [](const Stream& stream) {
+    return stream.round_sent() || stream.sent >= stream.first_copy_end.value_or(UINT64_MAX);
+  };
+  return round_ > 1 || (round_ == 1 && memory_.round_left().none() && std::ranges::all_of(streams_, done));
 }
 
 void Outflow::sample_writes(Time now, Duration every) {
@@ -221,6 +244,7 @@ void Outflow::sample_writes(Time now, Duration every) {
 void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
   flow.round = round_;
   flow.round_sent = round_sent();
+  flow.first_copy_sent = first_copy_sent();
   flow.has_work = has_work(Scope::kEverything);
   flow.read_is_overdue = read_is_overdue_;
   const auto landed = [](const Stream& stream) { return stream.landed >= stream.round_end; };
