@@ -170,7 +170,13 @@ def test_a_rack_shares_its_uplink_but_not_for_traffic_inside_it(isolated):
 @needs_root
 def test_a_burst_waits_in_the_senders_own_interface_but_overflows_a_switchs_short_queue(isolated):
     def arrivals(link_mbit, **network):
-        return isolated(lambda _: len(datagrams_that_arrive(fabric(link_mbit, **network), "a-0", "b-0", 500)))
+        def burst(_):
+            wired = fabric(link_mbit, **network)
+            # The queue would drain while the sender waited for a processor.
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+            return len(datagrams_that_arrive(wired, "a-0", "b-0", 500))
+
+        return isolated(burst)
 
     assert arrivals(3, queue_ms=10) == 500
     assert arrivals(0, queue_ms=10, rack_uplink_mbit=3) < 400
