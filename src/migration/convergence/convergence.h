@@ -17,13 +17,14 @@ class Convergence {
  public:
   Convergence(AttemptNumber attempt, uint64_t seed) : attempt_(attempt), rounds_(attempt), reserver_(seed) {}
 
-  // True when, answers aside, it is time to pause. `may_pause`: the source has nothing else to wait for.
+  // True when, answers aside, it is time to pause. `armed`: the store and the shared storage allow a pause.
+  // `may_pause`: the source has nothing else to wait for either.
   bool advance(const Situation& situation, bool armed, bool may_pause, Demand& demand, Actions& actions);
   // It would throttle the guest, but that is of no use until the VM may pause. It does nothing more until then.
   bool awaits_arming() const { return awaits_arming_since_.has_value(); }
   void on_pause_undone(Duration length) { guest_lost_ += length; }
   // Call instead of `advance` while the attempt has no link.
-  void idle(const Situation& situation, Actions& actions);
+  void await_link(Time since, const Situation& situation, Actions& actions);
   void on_measured(Time now) { rounds_.on_measured(now); }
   void on_pause(Time now) { gaps_.on_pause(now); }
 
@@ -36,11 +37,15 @@ class Convergence {
   // In plain words, what precopy has yet to achieve. Empty if nothing.
   std::string obstacle(const Situation& situation) const;
 
+  bool out_of_remedies(const Limits& limits) const { return rounds_.out_of_remedies(limits); }
   uint32_t throttle() const { return throttle_; }
   // In this attempt, to throttling and to undone pauses.
   Duration guest_lost() const { return guest_lost_; }
 
  private:
+  bool waits_for_destination(const Situation& situation) const;
+  void idle(const Situation& situation, Actions& actions);
+  void start_over_after_silence();
   void stand_by(Time since, const Situation& situation, Demand& demand, Actions& actions);
   bool reservation_is_ready(const Situation& situation, Hold hold) const;
   void watch_for_stall(const Situation& situation, bool converged);
@@ -62,13 +67,15 @@ class Convergence {
   Time link_idle_since_{};
   std::optional<Time> too_far_since_;
   std::optional<Time> awaits_arming_since_;
-  std::optional<Time> kept_quiet_since_;
+  std::optional<Time> held_up_since_;
 
   uint32_t throttle_ = 0;
   Time throttle_counted_to_{};
   // When the VM's process will lift it by itself.
   Time throttle_ends_{};
   Duration guest_lost_{};
+  // What that was when the throttle last went on.
+  Duration lost_before_throttle_{};
 };
 
 }  // namespace baton::migration
