@@ -79,6 +79,31 @@ TEST_F(ContentionTest, TenantsThatOtherHostsCrowdTooAreLeftHalfOfWhatTheyHad) {
   EXPECT_NEAR(limit_as_share().bytes_per_s, 0.48, 0.03);
 }
 
+TEST_F(ContentionTest, AHostWhoseSmallTenantsSoonRecoverLeavesRoomForOtherHostsTenantsButNotForEver) {
+  const auto send_behind_a_queue = [&](double others) {
+    const double own = lower({0.5}, limit_as_share()).bytes_per_s;
+    contention.on_queue(6ms);
+    send(own, others);
+    return own;
+  };
+  send(0, 0.2);
+  send_behind_a_queue(0.06);
+  for (int review = 0; review < 4; ++review) send_behind_a_queue(0.15);
+  for (int review = 0; review < 20; ++review) EXPECT_NEAR(send_behind_a_queue(0.2), 0.27, 0.03) << review;
+  for (int review = 0; review < 140; ++review) send_behind_a_queue(0.2);
+  EXPECT_GT(send_behind_a_queue(0.2), 0.44);
+}
+
+TEST_F(ContentionTest, SmallTenantsThatAreCrowdedToAlmostNothingAreNotTakenToHaveEnded) {
+  send(0, 0.2);
+  for (int review = 0; review < 4; ++review) {
+    contention.on_queue(6ms);
+    send(lower({0.6}, limit_as_share()).bytes_per_s, 0.02);
+  }
+  ASSERT_TRUE(contention.limit().known());
+  EXPECT_LT(limit_as_share().bytes_per_s, 0.3);
+}
+
 TEST_F(ContentionTest, TenantsThatRecoverSlowlyMakeUpWhatTheyLost) {
   constexpr int kReviews = 40;
   send(0, 1);

@@ -30,7 +30,7 @@ void Contention::begin(Time now, Bytes sent_by_interface) {
   review_at_ = now + tuning_.ping_every / 8;
   sent_by_interface_ = sent_by_interface;
   sent_ = retransmitted_ = in_flight_ = {};
-  others_lately_ = full_ = uncrowded_ = shortfall_ = 0;
+  others_lately_ = full_ = uncrowded_ = shortfall_ = kept_from_neighbours_ = 0;
   limit_ = for_half_ = {};
   calm_reviews_ = faint_reviews_ = 0;
 }
@@ -68,6 +68,7 @@ void Contention::review(Time now, Bytes sent_by_interface, Bytes in_flight, bool
   if (uncrowded_ == 0) uncrowded_ = std::min(total, kTooMuch * kAim * others);
   leave_room(now, total, others, wanted_more);
   leave_half(own, others, others_have_gone(own, others, congested), link_is_full);
+  leave_room_for_neighbours(own);
 }
 
 // Congestion can leave a flow so little that it seems to have ended. So it is given a few seconds to come back.
@@ -77,7 +78,7 @@ bool Contention::others_have_gone(double own, double others, bool congested) {
   constexpr int kReviewsToComeBack = 12;
   faint_reviews_ = others < kLeastOthers * std::max(uncrowded_, own) ? faint_reviews_ + 1 : 0;
   if (std::max(uncrowded_, others) < kControlTraffic.bytes_per_s) return true;
-  const bool may_come_back = congested && uncrowded_ > own / 2 && faint_reviews_ <= kReviewsToComeBack;
+  const bool may_come_back = congested && uncrowded_ > 2 * kLeastOthers * own && faint_reviews_ <= kReviewsToComeBack;
   return faint_reviews_ > 0 && !may_come_back;
 }
 
@@ -105,6 +106,20 @@ void Contention::leave_half(double own, double others, bool gone, bool link_is_f
   } else if (!crowded && shortfall_ == 0) {
     for_half_.bytes_per_s *= kStep;
   }
+}
+
+// A host that has crowded its own tenants has crowded those of its neighbours too. Its own may be small, and recover at
+// once. So it goes on slowing down until it is at its aim, or it would take the room that the neighbours leave theirs.
+// Since it cannot see those, it gives up at most half of its rate for them, and has that back in about half a minute.
+void Contention::leave_room_for_neighbours(double own) {
+  constexpr double kRegainedAtEachReview = 1.005;
+  if (!for_half_.known()) {
+    kept_from_neighbours_ = 0;
+    return;
+  }
+  kept_from_neighbours_ = std::max(own / 2, kept_from_neighbours_ * kRegainedAtEachReview);
+  const double most = std::max({own / kTooMuch, kAim * others_lately_, kept_from_neighbours_});
+  for_half_ = lower(for_half_, {most / kWithHeaders});
 }
 
 // Traffic that wants little looks like traffic that is crowded out, until it is offered more.

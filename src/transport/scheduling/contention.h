@@ -45,6 +45,7 @@ class Contention {
   void leave_room(Time now, double total, double others, bool wanted_more);
   bool others_have_gone(double own, double others, bool congested);
   void leave_half(double own, double others, bool gone, bool link_is_full);
+  void leave_room_for_neighbours(double own);
 
   const Tuning& tuning_;
   // Since the last review.
@@ -68,6 +69,8 @@ class Contention {
   Rate for_half_;
   // What it has had too little, counted in reviews at its old rate.
   double shortfall_ = 0;
+  // In bytes a second. The host slows down no further than this for other hosts' tenants.
+  double kept_from_neighbours_ = 0;
   // Reviews without a queue or a loss count up, and the others count down faster.
   int calm_reviews_ = 0;
   // In a row, in which the other traffic was too little to measure.
