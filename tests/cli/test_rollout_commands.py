@@ -1,5 +1,6 @@
 """A host goes back into service only once all that its rollout's command started has ended."""
 
+import contextlib
 import functools
 import os
 import signal
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import grpc
 import pytest
+from support.api import Api
 from support.cluster import PROGRAMS, SMALL, environment, eventually
 from support.store import position_file, restore
 from workload.messages import pb
@@ -196,6 +198,25 @@ def test_a_host_brings_its_lease_back_after_a_restore(cluster, tmp_path, hosts_d
     cluster.run("rollout", "done", "kernel", host, "--lease", lease)
     assert cluster.json("rollout", "work", "kernel", "--exec", "true")["state"] == "FINISHED"
     assert not any(each["cordoned"] for each in cluster.json("host", "list"))
+
+
+def test_the_end_of_work_is_not_refused_while_its_host_may_bring_the_lease_back(cluster, tmp_path):
+    cluster.run("rollout", "start", "kernel", "host-2")
+    cluster.run("cluster", "backup", tmp_path / "backup")
+    host, lease = take_host(cluster)
+    cluster.crash(host)
+    restore(cluster, tmp_path / "backup")
+    cluster.await_state("host", "host-0", "UP")
+    ended = dict(rollout="kernel", host=host, lease=lease, work=pb.WORK_HAS_ENDED)
+    assert Api(cluster).refusal("RenewRolloutLease", **ended)[0] == "UNAVAILABLE"
+    cluster.start(host)
+    cluster.await_state("host", host, "UP")
+
+    def is_accepted():
+        with contextlib.suppress(grpc.RpcError):
+            return Api(cluster).RenewRolloutLease(**ended).name == host
+
+    eventually(is_accepted, "a repeat to be accepted")
 
 
 def test_a_host_of_a_rollout_that_the_backup_lacks_stays_cordoned_until_an_operator_says(cluster, tmp_path):

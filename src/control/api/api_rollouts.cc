@@ -257,7 +257,11 @@ absl::StatusOr<store::Transaction> plan_renewal(const Context& context, const v1
   const absl::StatusOr<const Rollout*> rollout = rollout_with_host(request.rollout(), request.host(), context.fleet);
   if (!rollout.ok()) return rollout.status();
   RolloutStep step = (*rollout)->step(request.host());
-  if (absl::Status status = check_lease(step, request.host(), request.lease()); !status.ok()) return status;
+  if (absl::Status status = check_lease(step, request.host(), request.lease()); !status.ok()) {
+    if (request.work() != v1::WORK_HAS_ENDED || !context.fleet.unaccounted_hosts().contains(request.host()))
+      return status;
+    return ask_again("the store was restored, and the host may yet bring that lease back; repeat the call");
+  }
   if (!context.clock.is_set()) return clock_is_unset();
   step.record.set_work(std::max(step.record.work(), request.work()));
   if (request.work() != v1::WORK_HAS_ENDED)
