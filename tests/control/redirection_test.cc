@@ -1,4 +1,6 @@
 // When an attempt that was placed blind is taken back from a slow destination.
+#include <gtest/gtest-spi.h>
+
 #include "tests/control/drain_rig.h"
 
 namespace baton::control {
@@ -68,6 +70,13 @@ TEST_F(RedirectionTest, AttemptsLeaveASlowDestinationUntilItIsNoLongerTheLastToF
   keep_reporting({});
   EXPECT_EQ(open_to("n1"), 2);
   EXPECT_EQ(open_to("n0"), 18);
+}
+
+// An open bug: see journal/bugs/equal-destinations-are-taken-for-slow.md.
+TEST_F(RedirectionTest, TheyStayWithAnEqualHostWhosePathHasASmallerWindow) {
+  keep_reporting({.to_n0 = 4 * kSlow, .source_once_sent = 5 * kSlow});
+  const size_t stayed = open_to("n1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stayed, 10), "stayed");
 }
 
 TEST_F(RedirectionTest, TheyStayWithAHostThatHasMerelyNotBeenSentMuch) {
