@@ -3,6 +3,7 @@
 
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/recovery.h"
+#include "migration/ownership/record.h"
 
 namespace baton::control {
 namespace {
@@ -58,7 +59,10 @@ void RecoveryRoom::on_change() {
 }
 
 void RecoveryRoom::judge(const Vm& vm) {
-  const bool is_down = should_run(vm.record) && needs_another_host(vm);
+  // One that is in doubt, or that its owner is trying again, could not use the room, perhaps for a long time.
+  const bool is_free_to_go = vm.owner->record.fenced() ? vm.record.attempt().state() == cluster::Attempt::OPEN
+                                                       : migration::is_down_after_failed_start(vm.record);
+  const bool is_down = should_run(vm.record) && needs_another_host(vm) && is_free_to_go;
   is_down ? void(claims_.try_emplace(rank_of(vm.record))) : forget(vm.record);
 }
 

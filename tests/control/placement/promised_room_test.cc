@@ -128,6 +128,17 @@ TEST_F(PromisedRoomTest, AVmThatIsDownAndFitsNowhereHoldsUpNothing) {
   EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
 }
 
+TEST_F(PromisedRoomTest, NoRoomIsKeptForAVmThatIsInDoubt) {
+  add_hosts(3, {.slots = 1});
+  add_vm("db", "h0");
+  migrate("db", "destination: 'h1'");
+  arm("db");
+  fence("h0");
+  wait(1s);
+  ASSERT_TRUE(record("db").has_attempt());
+  EXPECT_TRUE(call(&Api::create_vm, "name: 'new' spec { memory_bytes: 1 }").ok());
+}
+
 TEST_F(PromisedRoomTest, RoomIsMadeThoughAnUnreachableHostHasSome) {
   fragment_the_room(4);
   host("h3").go_silent();
