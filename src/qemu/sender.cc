@@ -72,12 +72,18 @@ std::vector<uint32_t> Sender::hung() const {
 std::string Sender::trouble() const {
   if (machine_.hangs()) return "QEMU has not answered for " + baton::to_string(hypervisor::kLongestSilenceOfQemu);
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
+  // It could not be opened again, so a pause could be neither finished nor undone.
+  if (machine_.has_corrupt_disk()) return "QEMU has found one of the guest's disks to be corrupt";
   if (!images_.trouble.empty()) return images_.trouble;
   if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
   if (machine_.migration() == "failed") return "QEMU's migration failed: " + machine_.last_error();
   // It was read during the pause, or the kernel would not say that it was not parked.
   const bool went_ahead = machine_.migration() == "pre-switchover" && machine_.should_run();
   return went_ahead ? "QEMU had begun its switchover, so the pause could be undone only by starting again" : "";
+}
+
+std::string Sender::remedy() const {
+  return machine_.has_corrupt_disk() ? "stop the guest, and repair the image with qemu-img check" : images_.remedy;
 }
 
 void Sender::start_streams() {
@@ -94,9 +100,11 @@ void Sender::start_streams() {
   dirty_ = DirtyEstimate(Bytes{machine_.spec().memory_bytes()} * 101 / 100 + 1_MiB);
   machine_.migrate("migrate", far_end);
   report();
+  flush_ahead_.emplace(machine_.images().files());
 }
 
 void Sender::close() {
+  flush_ahead_.reset();
   images_ = {};
   name_check_.reset();
   read_.reset();
@@ -228,6 +236,7 @@ void Sender::save() {
 
 void Sender::continue_switchover() {
   if (machine_.migration() != "pre-switchover" || std::exchange(continued_, true)) return;
+  machine_.disks().suspect();
   // It is refused only if the migration has failed meanwhile.
   machine_.monitor().post(
       {.name = "migrate-continue", .arguments = {{"state", "pre-switchover"}}, .on_error = [](const std::string&) {}});
@@ -259,6 +268,12 @@ vm::DeviceStatus& Sender::report() {
   } else {
     status.set_dirty_bytes(std::max<uint64_t>(dirty_.at(Time::clock::now(), machine_.pass_began()).count(), 1));
     status.set_stop_copy_bytes(kMachineState.count());
+    const v1::QemuSettings& settings = machine_.spec().qemu();
+    // The first status gives the least that any pause will take.
+    const Duration flush = flush_ahead_ ? flush_ahead_->times().expected(Time::clock::now()) : 0s;
+    const bool emulated = std::string_view(machine_.accelerator()) == kEmulation;
+    status.set_stop_us(to_us(flush + time_to_load(settings, emulated)));
+    status.set_resume_us(to_us(time_to_start_queues(settings)));
   }
   return status;
 }

@@ -1,4 +1,5 @@
 // What a host does, and tells the store, while the shared storage hangs or another host holds the claim.
+#include "storage/journal_marks.h"
 #include "tests/migration/script.h"
 
 namespace baton::migration {
@@ -63,6 +64,29 @@ TEST(ClaimedHandover, ARestartWaitsUntilTheEndOfTheProcessCanBeWritten) {
   EXPECT_THAT(storage_returns(host), ElementsAre("kill"));
 }
 
+TEST(ClaimedHandover, NoVmStartsFromAJournalThatIsShorterThanItsMark) {
+  for (const uint64_t confirmed : {0, 1}) {
+    Script host{"a"};
+    storage::JournalMarks marks{host.storage().registry().storage()};
+    marks.set("vms/vm/journal-0-0", confirmed);
+    EXPECT_THAT(host.record_is("owner: 'a' epoch: 5"), ElementsAre("store RECOVER"));
+    EXPECT_EQ(host.recovered(5).at(0), confirmed == 0 ? "launch" : "store START_FAILED");
+  }
+}
+
+TEST(ClaimedHandover, AJournalsLatestMarkIsWrittenOnceTheStorageReturns) {
+  Script host{"a"};
+  storage::JournalMarks marks{host.storage().registry().storage()};
+  host.storage().failing = true;
+  marks.set("mark", 1);
+  marks.set("mark", 2);
+  host.wait(1s);
+  host.storage().failing = false;
+  marks.write_next();
+  host.wait(1s);
+  EXPECT_THAT(host.files()["mark"], HasSubstr("length: 2"));
+}
+
 TEST(ClaimedHandover, AnAdoptedVmWithNoClaimGetsOneBeforeItConfirmsAWrite) {
   Script host{"a", /*adopted=*/true};
   host.storage().hung = true;
@@ -109,6 +133,44 @@ TEST(ClaimedHandover, ACopyWhoseDestinationClaimedAloneAndDiedIsDroppedAndTheVmR
   EXPECT_THAT(host.wait(0s), ElementsAre("kill"));
   EXPECT_THAT(host.vm_exits(), ElementsAre("store RECOVER"));
   EXPECT_THAT(host.recovered(5), ElementsAre("launch", "vm start"));
+}
+
+TEST(ClaimedHandover, AFailureThatIsFinalReachesTheStoreWhileTheStorageHangs) {
+  Script host{"b"};
+  reach_prepared(host);
+  host.peer("abort { failure { reason: REASON_DEADLINE } settings { deadline_ms: 5000 } }");
+  EXPECT_THAT(host.vm_exits(), ElementsAre("store ABORT"));
+  EXPECT_EQ(host.ending().settings().deadline_ms(), 5000);
+  host.attempt_is("ARMED", "aborted {}");
+  EXPECT_THAT(host.wait(1s), IsEmpty());
+  EXPECT_THAT(storage_returns(host), ElementsAre("store REFUSE"));
+}
+
+TEST(ClaimedHandover, ARunningCopyIsSuspendedWhileALaterOneHoldsTheClaim) {
+  Script host{"a", /*adopted=*/true};
+  claim_on_b(host);
+  EXPECT_THAT(host.vm("found { epoch: 5 }"), testing::Contains("vm suspend"));
+  EXPECT_TRUE(host.command().suspend());
+  EXPECT_THAT(host.record_is("owner: 'a' epoch: 5"), ElementsAre("store STOPPED"));
+  EXPECT_THAT(process_ends_on_b(host), testing::Contains("vm suspend"));
+  EXPECT_FALSE(host.command().suspend());
+}
+
+TEST(ClaimedHandover, ASuspendedCopyThatNoRecordNamesDoesNotTakeTheClaimBack) {
+  Script host{"a", /*adopted=*/true};
+  claim_on_b(host);
+  host.vm("found { epoch: 5 suspended: true }");
+  EXPECT_THAT(process_ends_on_b(host), ElementsAre("store LOOK"));
+  EXPECT_FALSE(host.files().contains("vms/vm/2"));
+}
+
+TEST(ClaimedHandover, ACopyIsNotSuspendedForAClaimFromItsOwnPast) {
+  for (const std::string standing : {"epoch: 6 arrived_by: 3", "epoch: 8 arrived_by: 5"}) {
+    Script host{"a", /*adopted=*/true};
+    claim_on_b(host);
+    EXPECT_THAT(host.vm("found { " + standing + " }"), ElementsAre("store LOOK"));
+    EXPECT_THAT(host.custody().claim_obstacle().why(), HasSubstr("host b holds the claim"));
+  }
 }
 
 }  // namespace

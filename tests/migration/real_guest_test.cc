@@ -1,4 +1,6 @@
 // What the shared storage says of a real guest: whether its destination ran it, and whether it was switched off.
+#include <gtest/gtest-spi.h>
+
 #include "tests/migration/script.h"
 
 namespace baton::migration {
@@ -174,6 +176,14 @@ TEST_F(GivenUpGuest, IsDroppedIfItsDestinationTookThatClaim) {
   EXPECT_THAT(is_refused(), ElementsAre("kill"));
 }
 
+// Expected to fail: the storage holds the same as if the guest had run (journal/claiming-before-running.md).
+TEST_F(GivenUpGuest, ResumesIfItsDestinationDiedBetweenItsClaimAndItsRun) {
+  host.files()["vms/vm/1"] = kSource + destination(7, "claims_first: true");
+  host.files()["vms/vm/2"] = destination(7);
+  const Transcript transcript = is_refused();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(transcript, ElementsAre("vm reinstate")), "kill");
+}
+
 TEST_F(GivenUpGuest, ResumesIfItsDestinationTookThatClaimAndNeverRan) {
   host.files()["vms/vm/1"] = destination(7);
   host.files()["vms/vm/ended-b-7"] = "never_ran: true";
@@ -202,6 +212,24 @@ TEST(SwitchedOffGuest, IsEndedOnlyOnceTheStorageSaysSo) {
   EXPECT_THAT(host.vm("powered_off { epoch: 5 }"), IsEmpty());
   EXPECT_THAT(host.storage_returns(), ElementsAre("kill"));
   EXPECT_THAT(host.files()["vms/vm/ended-a-6"], HasSubstr("powered_off"));
+}
+
+TEST(RecoveredGuest, BootsUnlessTheLastThingThatHappenedWasAStop) {
+  // Its last process had epoch 5, in lineage 0.
+  const auto boots = [](const std::string& end, const std::string& backed_up) {
+    GuestsHost host{"a"};
+    host.files()["vms/vm/1"] = kSource;
+    host.files()["vms/vm/ended-a-6"] = end;
+    return host.record_is("owner: 'a' epoch: 4 lineage: 9 backed_up { " + backed_up + " }").at(0) == "store RECOVER";
+  };
+  EXPECT_TRUE(boots("powered_off: true", "lineages: 0 epoch: 6"));
+  EXPECT_FALSE(boots("powered_off: true", "lineages: 0 epoch: 4"));
+  EXPECT_FALSE(boots("powered_off: true", "lineages: 8 epoch: 6"));
+  EXPECT_FALSE(boots("powered_off: true", "lineages: 0 epoch: 6 stopped: true"));
+  EXPECT_FALSE(boots("powered_off: true", "lineages: 0 epoch: 4 stopped: true"));
+  EXPECT_TRUE(boots("", "lineages: 0 epoch: 4 stopped: true"));
+  EXPECT_FALSE(boots("", "lineages: 0 epoch: 5 stopped: true"));
+  EXPECT_FALSE(boots("", "lineages: 8 epoch: 4 stopped: true"));
 }
 
 TEST(SwitchedOffGuest, BootsAgainOnlyIfItWasStartedSince) {

@@ -17,6 +17,8 @@ from workload import REPOSITORY
 from support.cluster import PATIENCE_S, PROGRAMS, eventually
 
 BOOT = "console=ttyS0 quiet mitigations=off cryptomgr.notests no_timer_check tsc=reliable"
+# The emulated guests of many tests may share a few cores.
+PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
 Stat = collections.namedtuple("Stat", "boot pages bad_pages blocks bad_blocks answers bad_answers")
 
 
@@ -61,6 +63,25 @@ def own_network(bridge, address):
             libc.setns(before.fileno(), clone_newnet)
 
 
+@contextlib.contextmanager
+def held(cluster, vm, to, host, phase):
+    """Begins to move a VM, and yields while the agent of that host, which has test points, stands at the phase."""
+    points = cluster.dir / "points"
+    (points / "runner.sock").unlink(missing_ok=True)
+    (points / f"{host}-{phase}").touch()
+    with socket.create_server(str(points / "runner.sock"), family=socket.AF_UNIX) as runner:
+        runner.settimeout(PATIENCE_S)
+        migration = cluster.json("migrate", vm, "--to", to, "--no-wait", *PATIENT)["name"]
+        with runner.accept()[0]:
+            yield migration
+
+
+def give_test_points(cluster, *hosts):
+    (cluster.dir / "points").mkdir()
+    for host in hosts:
+        cluster.restart(host, "--test-points", str(cluster.dir / "points"))
+
+
 class Guest:
     def __init__(self, cluster, name, *flags, settings=""):
         self.cluster, self.name = cluster, name
@@ -79,6 +100,9 @@ class Guest:
     def ask(self, request, host=None):
         """Has the shell on its console put a request to baton-guest. Waits for both to have started."""
         return eventually(lambda: self._try_to_ask(request, host), f"{self.name} to answer {request}")
+
+    def answers(self):
+        return bool(self._try_to_ask("stat", None))
 
     def type(self, command):
         """Its shell must have started."""

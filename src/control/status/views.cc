@@ -13,6 +13,7 @@
 #include "control/requests/etags.h"
 #include "control/status/reboot_safety.h"
 #include "hypervisor/backends.h"
+#include "migration/ownership/generations.h"
 #include "migration/ownership/record.h"
 
 namespace baton::control {
@@ -142,6 +143,12 @@ std::string Views::wait_after_restore(const Vm& vm) const {
     return fmt::format("no host has said that it runs the VM, and it may run on one that is away: {}",
                        std::string(status.message()));
   }
+  if (migration::has_old_journal(vm.record)) {
+    return fmt::format(
+        "the shared storage shows that its journal lacks confirmed writes, so the store has been rolled back. Mount "
+        "the store's right disks; or to start it without those writes, `baton vm recover {}`",
+        vm.name);
+  }
   return fmt::format(
       "the store was restored, and no host has said that it runs the VM. It may run on one that is away, "
       "or that joined after the backup. If it runs nowhere, `baton vm recover {}`",
@@ -149,6 +156,11 @@ std::string Views::wait_after_restore(const Vm& vm) const {
 }
 
 v1::Vm::State Views::state_of(const Vm& vm) const {
+  const v1::Vm::State state = state_if_responsive(vm);
+  return state == v1::Vm::RUNNING && reports_.is_unresponsive(vm) ? v1::Vm::UNKNOWN : state;
+}
+
+v1::Vm::State Views::state_if_responsive(const Vm& vm) const {
   const Migration* moving = fleet_.migration(vm.record.migration());
   if (vm.record.deleting() || (moving && moving->record.deletes_vm())) return v1::Vm::DELETING;
   if (!context_.is_current(vm.record)) return is_missing(vm) ? v1::Vm::MISSING : v1::Vm::UNKNOWN;

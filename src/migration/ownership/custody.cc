@@ -73,6 +73,8 @@ void Custody::on_reply(Time now, const cluster::ChangeReply& reply) {
   start.set_epoch(record().epoch());
   start.set_first_boot(record().epoch() == record().first_epoch() + 1);
   claim_.on_process(holder(record().epoch(), 0));
+  if (hypervisor::has_journal(record().spec()))
+    claim_.on_journal(record(), reply.journal().empty() ? 0 : reply.journal().rbegin()->to());
 }
 
 void Custody::on_attached(bool listed) {
@@ -108,6 +110,7 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
     trouble_.clear();
     asked_to_describe_ = false;
   }
+  if (event.has_identified()) identified_ = event.identified();
   if (event.has_described() && unrecorded_) description_ = event.described();
   if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
   if (event.has_renounced()) renounced_ = std::max(renounced_, event.attempt());
@@ -143,6 +146,7 @@ void Custody::on_guest_gone(const vm::Event& event, Actions& actions) {
   lose_attempt(actions);
   if (event.has_never_ran()) return record_never_ran(event.attempt());
   actions.note("guest_powered_off");
+  powered_off_ = event.powered_off();
   record_powered_off();
 }
 
@@ -163,6 +167,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   if (process_ == Process::kSilent && !trouble_.empty()) {
     no_start_before_ = now + 250ms * (1 << std::min(failed_starts_++, 3U));
     failed_epoch_ = newest_epoch_started_;
+    journal_is_old_ = false;
   }
   if (process_ != Process::kDying) actions.note("process_lost", trouble_);
   lose_attempt(actions);
@@ -174,6 +179,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   if (std::exchange(power_is_cut_, false)) record_powered_off();
   claim_.on_process_ended();
   standing_.Clear();
+  identified_.reset();
   take_off_list();
   renouncing_ = renounced_ = 0;
   asked_to_shut_down_ = false;
@@ -207,7 +213,7 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   // The VM must not be listed as running meanwhile.
   if (wish && wish->kind() == Change::POWERED_OFF && awaits_claim(*wish) && !claim_.obstacle().why().empty())
     wish = change(Change::STOPPED, 0);
-  if (wish && awaits_claim(*wish)) wish.reset();
+  if (wish && awaits_claim(*wish)) wish = notice_of(*wish);
   if (!wish) wish = report_start();
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
 
@@ -252,7 +258,7 @@ Time Custody::advance_destination(Time now, Actions& actions) {
   if (open) destination_->on_record(record().attempt(), actions);
   destination_->on_claim(claim_.receiver(), claim_.obstacle().why(), actions);
   if (claim_.holds_alone()) destination_->on_claimed(actions);
-  if (withholds_turn(now) && claim_.is_cut_off(now, kTurnWaitsForStorage))
+  if (would_withhold_turn(now) && claim_.is_cut_off(now, kTurnWaitsForStorage))
     destination_->drop_for_storage(claim_.obstacle().why(), actions);
   const Time due = destination_->advance(now, actions);
   if (destination_->ending() && process_ == Process::kIncoming) {
@@ -283,6 +289,8 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   change.set_attempt(attempt);
   if (kind == Change::REMOVE || kind == Change::STOPPED || kind == Change::POWERED_OFF)
     change.set_epoch(record().epoch());
+  if (kind == Change::STOPPED && powered_off_ && record_describes(*powered_off_))
+    change.set_guest_powered_off(powered_off_->epoch() == record().epoch());
   if (kind == Change::CLAIM) journal_.on_claim(change);
   if (kind == Change::CLAIM && destination_) {
     change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));
@@ -310,9 +318,9 @@ bool Custody::owns() const {
          record().epoch() == standing_.epoch();
 }
 
-bool Custody::record_describes_process() const {
-  return view_.has_record() && host_.cluster.is(standing_.identity().cluster_id()) &&
-         describes(record(), host_.name.value, bare_copy());
+bool Custody::record_describes(const vm::Standing& process) const {
+  return view_.has_record() && host_.cluster.is(process.identity().cluster_id()) &&
+         describes(record(), host_.name.value, bare_copy_of(process));
 }
 
 vm::Identity Custody::identity() const {
@@ -324,11 +332,11 @@ vm::Identity Custody::identity() const {
   return identity;
 }
 
-cluster::Copy Custody::bare_copy() const {
+cluster::Copy Custody::bare_copy_of(const vm::Standing& process) {
   cluster::Copy copy;
-  copy.set_vm_id(standing_.identity().vm_id());
-  copy.set_lineage(standing_.identity().lineage());
-  copy.set_epoch(standing_.epoch());
+  copy.set_vm_id(process.identity().vm_id());
+  copy.set_lineage(process.identity().lineage());
+  copy.set_epoch(process.epoch());
   return copy;
 }
 

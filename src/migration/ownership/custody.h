@@ -65,6 +65,8 @@ class Custody {
   const cluster::ClaimObstacle& claim_obstacle() const { return claim_.obstacle(); }
   // The source has asked for a turn to pause, and must get none until the storage has answered this host.
   bool withholds_turn(Time now) const;
+  // It would get none for that reason, if it asked.
+  bool would_withhold_turn(Time now) const;
 
  private:
   enum class Process {
@@ -118,6 +120,8 @@ class Custody {
   void recognize(const vm::Standing& standing);
   bool has_unrecorded_stop() const;
   bool awaits_claim(const Change& change) const;
+  Wish notice_of(Change waiting) const;
+  void follow_claim(Actions& actions);
 
   Wish start_once_claimed(Actions& actions);
   void abandon_start();
@@ -128,10 +132,12 @@ class Custody {
   bool record_holds(AttemptNumber attempt) const { return attempt.is(record().attempt().number()); }
   bool owns() const;
   // See describes() in generations.h.
-  bool record_describes_process() const;
+  bool record_describes(const vm::Standing& process) const;
+  bool record_describes_process() const { return record_describes(standing_); }
   vm::Identity identity() const;
   // Only what tells the process from other copies.
-  cluster::Copy bare_copy() const;
+  static cluster::Copy bare_copy_of(const vm::Standing& process);
+  cluster::Copy bare_copy() const { return bare_copy_of(standing_); }
 
   const HostFacts& host_;
   storage::Claimant claim_;
@@ -151,6 +157,9 @@ class Custody {
 
   Process process_ = Process::kNone;
   vm::Standing standing_;
+  // Which copy a process is that has not said so itself; and the last whose guest switched itself off.
+  std::optional<vm::Standing> identified_;
+  std::optional<vm::Standing> powered_off_;
   bool unrecorded_ = false;
   // What an unrecorded process says of itself, once it has ended its attempt.
   bool asked_to_describe_ = false;
@@ -174,6 +183,7 @@ class Custody {
   uint32_t failed_starts_ = 0;
   // The epoch of the last process that this agent started in vain.
   uint64_t failed_epoch_ = 0;
+  bool journal_is_old_ = false;
   std::string trouble_;
   bool asked_to_shut_down_ = false;
   bool power_is_cut_ = false;

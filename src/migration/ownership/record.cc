@@ -42,13 +42,24 @@ void end_attempt(VmRecord& record, Ending ending) {
 // A peer's words are copied to the migration and to its drain's blockers, and each of those must fit in one write.
 constexpr size_t kLargestEnding = 4096;
 
-bool fail_attempt(VmRecord& record, Ending ending) {
+Ending as_stored_failure(Ending ending) {
   if (ending.ByteSizeLong() > kLargestEnding) {
     ending = failed_ending(ending.failure().reason(), ending.retry() ? Retry::kMayHelp : Retry::kUseless,
                            "the explanation was too long to keep", "see the logs of both hosts");
   }
   if (ending.failure().reason() == v1::REASON_NONE) ending.mutable_failure()->set_reason(v1::REASON_PEER_LOST);
-  end_attempt(record, std::move(ending));
+  return ending;
+}
+
+bool fail_attempt(VmRecord& record, Ending ending) {
+  end_attempt(record, as_stored_failure(std::move(ending)));
+  return true;
+}
+
+bool note_abort(Attempt& attempt, const Ending& ending) {
+  // One that was never armed can be withdrawn, and one that is asked about is its destination's to decide.
+  if (attempt.state() != Attempt::ARMED || attempt.has_aborted()) return false;
+  *attempt.mutable_aborted() = as_stored_failure(ending);
   return true;
 }
 
@@ -97,6 +108,8 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
       return source && record.attempt().state() != Attempt::ASKED && fail_attempt(record, change.ending());
     case Change::REFUSE:
       return destination && fail_attempt(record, change.ending());
+    case Change::ABORT:
+      return (source || destination) && note_abort(*record.mutable_attempt(), change.ending());
     case Change::CLAIM:
       if (!destination || record.attempt().state() == Attempt::OPEN) return false;
       end_attempt(record, with_pause_of(change.ending()));
@@ -148,7 +161,12 @@ bool started(VmRecord& record, const HostName& host, RunNumber run, const Change
 
 bool stopped(VmRecord& record, const HostName& host, const Change& change) {
   const bool is_late = change.epoch() != 0 && change.epoch() != record.epoch();
-  if (!host.is(record.owner()) || is_late || record.running_run() == 0) return false;
+  if (!host.is(record.owner()) || is_late) return false;
+  // It must stay off even if its host never reaches the storage again.
+  const bool shuts_down =
+      change.guest_powered_off() && hypervisor::is_real_guest(record.spec()) && record.power() == VmRecord::ON;
+  if (shuts_down) record.set_power(VmRecord::SHUT_DOWN);
+  if (record.running_run() == 0) return shuts_down;
   record.clear_running_run();
   return true;
 }
@@ -168,6 +186,11 @@ bool start_failed(VmRecord& record, const HostName& host, RunNumber run, const C
   raise_epoch(record, host, RunNumber{});
   if (never_booted) record.set_first_epoch(record.epoch());
   note_start_failure(record, change.reason());
+  if (change.journal_is_old() && hypervisor::has_journal(record.spec())) {
+    // It then waits for an operator, like any VM that runs nowhere after a restore.
+    record.set_missing_in(record.generation());
+    record.clear_generation();
+  }
   return true;
 }
 

@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "base/ids.h"
+#include "base/units.h"
 #include "hypervisor/disk/disk_calls.h"
 #include "storage/storage.h"
 
@@ -21,7 +22,8 @@ class FolderStorage final : public Storage {
   // Runs a function later, on the agent's thread. Other threads call it, until this object is destroyed.
   using Post = std::function<void(std::function<void()>)>;
 
-  FolderStorage(std::filesystem::path folder, Post post);
+  // A call that hangs for `patience` is made again by another process, since the mount may have been replaced.
+  FolderStorage(std::filesystem::path folder, Post post, Duration patience = 20s);
   // Does not wait for the calls that are under way, and answers none of them.
   ~FolderStorage() override;
 
@@ -29,6 +31,7 @@ class FolderStorage final : public Storage {
   void set_cluster(ClusterId cluster) { cluster_ = std::move(cluster); }
 
   void create(std::string path, std::string content, Done done) override;
+  void overwrite(std::string path, std::string content, Done done) override;
   void read(std::string path, Done done) override;
   void look_for(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;

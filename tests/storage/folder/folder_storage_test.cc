@@ -5,6 +5,8 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <csignal>
+#include <fstream>
 #include <future>
 
 #include "storage/folder/folder.h"
@@ -142,6 +144,27 @@ TEST_F(FolderStorageTest, AnswersNothingOnceDestroyed) {
   const std::function<void()> task = answer.get_future().get();
   storage.reset();
   task();
+}
+
+TEST_F(FolderStorageTest, ACallThatHangsIsMadeAgainByAnotherProcess) {
+  FolderStorage storage{root_, post(), /*patience=*/1s};
+  bool answered = false;
+  const Storage::Done on_answer = [&](const Result& result) {
+    answered = result.status == kOk;
+    if (!answered) storage.read(kClusterIdFile, on_answer);
+  };
+  const auto reads = [&] {
+    on_answer({});
+    while (!answered && io_.run_one_for(std::chrono::minutes{1}) > 0) {
+    }
+    return answered;
+  };
+  ASSERT_TRUE(reads());
+  for (const auto& thread : fs::directory_iterator("/proc/self/task")) {
+    std::ifstream children(thread.path() / "children");
+    for (pid_t child = 0; children >> child;) ::kill(child, SIGSTOP);
+  }
+  EXPECT_TRUE(reads());
 }
 
 }  // namespace

@@ -1,0 +1,19 @@
+// A machine's settings and VMs stay with it when it joins under a new name.
+#pragma once
+
+#include "control/state/context.h"
+
+namespace baton::control {
+
+// For the write that first registers `record`, so that no VM is placed there in between: adds the former name's
+// changes of labels, its bandwidth and its cordons. Power devices are not passed on, since only an agent says that the
+// machine is the same, and a false word there can cut another.
+void inherit_settings(const Host& former, cluster::HostRecord& record, store::Transaction& transaction,
+                      Context& context);
+
+// If the record is current and has that very copy under the machine's former name, makes it name `host` in its place.
+// Its journal, orders and attempt then go on as after any restart of the agent.
+bool follow_rename(cluster::VmRecord& record, const Host& former, const Host& host, const cluster::Copy& copy,
+                   const Context& context);
+
+}  // namespace baton::control
