@@ -1,11 +1,12 @@
-# A stream of cordons by rack or label starved placements
+# A stream of cordons by rack or label starves placements (open)
 
-**How it showed.** Each such cordon made every placement that was under way fail. Noted in [a busy controller](../a-busy-controller.md).
+**How it shows.** Each such cordon makes every placement that is under way fail. Noted in [a busy controller](../a-busy-controller.md).
 
-**Cause.** A selector may match a host that its writer has not heard of, so it wrote the one key that all placements compare.
+**Cause.** A selector may match a host that its writer has not heard of, so it writes the one key that all placements compare.
 
-**Fix.** It now writes the bookings of the hosts that it knows, as a cordon by name does. An unknown host is like one that joins just afterwards: a placement that was already under way may reach it, it is not safe to reboot until the planner has added it to the cordon, and a drain waits for that.
+**What was tried.** A cordon of up to 96 hosts wrote only the bookings of those that it knew. That ended the starvation, and no host was called safe too early. But an independent
+test gave a host its label while the cordon was on its way, and a VM was then created there after the cordon had been confirmed. That is worse than a delay, so it was undone.
 
-**Still open.** A cordon of over 96 hosts does not fit a stock etcd's limit on one write, and still stops every placement that is under way. A key for each rack would not help a label that spans racks, and older controllers would not compare it.
+**What is left to try.** The same, with the cordon conditional on a key that every registration and every change of labels writes. Older controllers would not write that key.
 
-**Test.** The last three of `OverloadTest`, of which the last is expected to fail. They replace one which required that a rack's cordon stop placements to other racks.
+**Tests.** `OverloadTest.AStreamOfCordonsOfARackHoldsUpNoMigrationToAnother`, which is expected to fail. `vm-is-created-on-a-host-cordoned-by-label` guards against the failed fix.

@@ -127,32 +127,27 @@ TEST_F(OverloadTest, ACordonOfOneHostStopsOnlyThePlacementsToThatHost) {
   EXPECT_FALSE(would_commit(to_b));
 }
 
-TEST_F(OverloadTest, ACordonOfARackStopsOnlyThePlacementsToThatRack) {
+TEST_F(OverloadTest, ACordonOfARackStopsPlacementsToHostsThatItsWriterDidNotKnowToBeThere) {
   const store::Transaction to_b = held_placement("b");
   call(&Api::cordon_hosts, "selector { racks: 'c' } reason: 'test'").value();
-  EXPECT_TRUE(would_commit(to_b));
-  call(&Api::cordon_hosts, "selector { racks: 'b' } reason: 'test'").value();
-  EXPECT_FALSE(would_commit(to_b));
-}
-
-TEST_F(OverloadTest, AHostThatACordonsWriterDidNotKnowOfIsSafeOnlyOnceNoPlacementCanReachIt) {
-  const store::Transaction to_b = held_placement("b");
-  fail("vm", v1::REASON_CANCELLED, /*retry=*/false);
-  const auto cordon =
-      parse<cluster::CordonRecord>("cordon { name: 'late' owner: 'operator:bob' } hosts: 'c' selector { racks: 'b' }");
-  store.write({.puts = {{keys::kCordon + "late", cordon.SerializeAsString()}}});
-  for (const Time limit = queue.now() + 3s; !call(&Api::get_host, named("b"))->safe_to_reboot(); wait(1ms))
-    ASSERT_LT(queue.now(), limit);
   EXPECT_FALSE(would_commit(to_b));
 }
 
 // An open bug: see journal/bugs/rack-cordons-starve-placements.md.
-TEST_F(OverloadTest, ACordonOfAHundredHostsStopsNoPlacementToAnother) {
-  for (int i = 0; i < 100; ++i) add_host(fmt::format("h{}", i), {.rack = "large"});
-  const store::Transaction to_b = held_placement("b");
-  call(&Api::cordon_hosts, "selector { racks: 'large' } reason: 'test'").value();
-  const bool commits = would_commit(to_b);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commits), "commits");
+TEST_F(OverloadTest, AStreamOfCordonsOfARackHoldsUpNoMigrationToAnother) {
+  store::Transaction cordon;
+  store.on_sent = [&](const store::Transaction& sent) {
+    const auto is_cordon = [](const store::Entry& put) { return put.key.starts_with(keys::kCordon); };
+    if (std::ranges::any_of(sent.puts, is_cordon)) cordon.puts = sent.puts;
+    // One more is stored while each placement is on its way.
+    if (std::ranges::count(sent.conditions, keys::kBooking + "b", &store::Condition::key) > 0) store.write(cordon);
+  };
+  call(&Api::cordon_hosts, "selector { racks: 'c' } reason: 'test'").value();
+  migrate("vm", "destination: 'b'");
+  wait(2s);
+  store.on_sent = {};
+  const bool has_begun = record("vm").has_attempt();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_begun), "has_begun");
 }
 
 }  // namespace

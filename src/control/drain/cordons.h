@@ -9,9 +9,8 @@
 
 namespace baton::control {
 
-// A cordon of more hosts stops every placement that is under way, and not only those to its own hosts. Their bookings
-// would not fit in the 128 operations that a stock etcd allows in one write.
-inline constexpr size_t kMostHostsBooked = 96;
+// A cordon of more hosts stops every placement that is under way, and not only those to its own hosts.
+inline constexpr size_t kMostHostsBooked = 16;
 
 // INVALID_ARGUMENT if it is too long to show beside a host.
 absl::Status validate_reason(const std::string& reason);

@@ -2,6 +2,7 @@
 #include "control/migrations/group_repair.h"
 
 #include "control/migrations/course.h"
+#include "control/migrations/schedule.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
 
@@ -13,10 +14,12 @@ constexpr Duration kLookEvery = 250ms;
 constexpr size_t kMostVisitedInOneTurn = 10'000;
 // After such a move has failed, or an operator has cancelled it.
 constexpr Duration kRestAfterFailure = 10min;
+// A VM is not moved to part from one that will leave at most this much later anyway.
+constexpr Duration kWorthAnotherMove = 1min;
 
 }  // namespace
 
-const Vm* rival_beside(const Vm& vm, const Context& context) {
+const Vm* rival_beside(const Vm& vm, const Context& context, absl::FunctionRef<bool(const Vm&)> skip) {
   const auto is_there = [&](const Vm& each) {
     return context.is_current(each.record) && !each.record.deleting() && each.owner->in_service();
   };
@@ -25,7 +28,7 @@ const Vm* rival_beside(const Vm& vm, const Context& context) {
   for (const std::string& name : context.fleet.vms_in_group(vm.record.policy().group())) {
     const Vm& other = *context.fleet.vm(name);
     if (&other == &vm || other.owner->spec().rack() != vm.owner->spec().rack() || !is_there(other)) continue;
-    if (other.owner == vm.owner || wants_a_rack(vm) || wants_a_rack(other)) return &other;
+    if ((other.owner == vm.owner || wants_a_rack(vm) || wants_a_rack(other)) && !skip(other)) return &other;
   }
   return nullptr;
 }
@@ -73,14 +76,24 @@ bool GroupRepair::review(const Vm& vm) {
     write(vm, cancelled, needless->revision);
     return true;
   }
-  suspect(*rival);
+  for (const std::string& name : context_.fleet.vms_in_group(vm.record.policy().group())) suspects_.insert(name);
+  if (!can_move(vm)) return true;
+  rival = rival_beside(vm, context_, [&](const Vm& other) { return leaves_first(other, vm); });
+  if (!rival) return true;
   // An outcome can bring one of the two records ahead of the watch, and so ahead of the other's move.
   if (context_.fleet.caught_up() < std::max(vm.revision, rival->revision)) return true;
-  if (!rival->record.migration().empty() || !can_move(vm)) return true;
   cluster::MigrationRecord migration = new_migration(context_, vm, with_defaults({}));
   migration.mutable_migration()->set_separates_from(rival->name);
   write(vm, migration, 0);
   return true;
+}
+
+bool GroupRepair::leaves_first(const Vm& rival, const Vm& vm) const {
+  const Duration wait = wait_under_new_drain(vm, {}, context_);
+  if (rival.record.migration().empty()) return wait_under_new_drain(rival, {}, context_) < wait && can_move(rival);
+  const Migration* migration = context_.fleet.migration(rival.record.migration());
+  return !migration || migration->stored().state() != v1::Migration::QUEUED ||
+         wait_for_schedule(rival, migration->record, context_) < wait + kWorthAnotherMove;
 }
 
 bool GroupRepair::can_move(const Vm& vm) const {

@@ -10,7 +10,8 @@
 namespace baton::control {
 
 // A VM of its group that is on its host, or in its rack if that counts, and is known to be there. Null if none is.
-const Vm* rival_beside(const Vm& vm, const Context& context);
+const Vm* rival_beside(
+    const Vm& vm, const Context& context, absl::FunctionRef<bool(const Vm&)> skip = [](const Vm&) { return false; });
 
 class GroupRepair : private Fleet::Listener {
  public:
@@ -23,6 +24,7 @@ class GroupRepair : private Fleet::Listener {
   void work();
   // Returns whether it must be looked at again.
   bool review(const Vm& vm);
+  bool leaves_first(const Vm& rival, const Vm& vm) const;
   bool can_move(const Vm& vm) const;
   void write(const Vm& vm, const cluster::MigrationRecord& migration, Revision revision);
 

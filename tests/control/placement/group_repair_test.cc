@@ -60,6 +60,14 @@ TEST_F(GroupRepairTest, TheMoveWaitsForItsNoticeAndIsCancelledIfTheyPartMeanwhil
   EXPECT_EQ(migration(name).failure().reason(), v1::REASON_CANCELLED);
 }
 
+TEST_F(GroupRepairTest, TheOneThatAsksForNoNoticeMoves) {
+  bring_together("notice_ms: 3600000");
+  call(&Api::set_vm_policy, named("db-b") + "fields: 'notice_ms'" + etag_of_vm("db-b")).value();
+  add_a_third_rack();
+  EXPECT_EQ(record("db-a").migration(), "");
+  EXPECT_TRUE(record("db-b").has_attempt());
+}
+
 TEST_F(GroupRepairTest, MovesThatFailAreNotRepeatedAtOnce) {
   bring_together();
   add_a_third_rack();
