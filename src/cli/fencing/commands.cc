@@ -39,11 +39,9 @@ void add_set(CLI::App& fencing, Context& context) {
   add_duration(
       command, "--period", [&](Duration period) { policy.set_period_ms(to_ms(period)); },
       "For --max-cuts (at first 1h)");
-  command
-      .add_option_function<uint32_t>(
-          "--reserve", [&](uint32_t percent) { policy.set_reserve_percent(percent); },
-          "The share of the fleet that new VMs and rollouts leave free for restarts (at first 0)")
-      ->type_name("PERCENT");
+  add_percent(
+      command, "--reserve", [&](uint32_t percent) { policy.set_reserve_percent(percent); },
+      "The share of the fleet that new VMs and rollouts leave free for restarts (at first 0)");
 }
 
 struct DeviceArguments {
@@ -71,7 +69,7 @@ MethodsByHost methods_in(const DeviceArguments& given) {
 v1::Host await_check(Context& context, const std::string& name) {
   const auto has_verdict = [](const v1::PowerMethod& method) { return method.checked() || !method.problem().empty(); };
   v1::Host host;
-  wait_until("the devices of " + name + " have not been checked", [&] {
+  wait_until(context, "the devices of " + name + " have not been checked", [&] {
     host = context.client().get(&Stub::GetHost, name);
     return host.state() != v1::Host::UP || std::ranges::all_of(host.power().methods(), has_verdict);
   });
