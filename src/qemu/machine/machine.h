@@ -5,12 +5,13 @@
 #include "hypervisor/ipc/poller.h"
 #include "hypervisor/ipc/vm_arguments.h"
 #include "qemu/machine/console.h"
+#include "qemu/machine/disks.h"
 #include "qemu/machine/images.h"
-#include "qemu/machine/launch.h"
 #include "qemu/machine/monitor.h"
 #include "qemu/machine/run_history.h"
 #include "qemu/machine/throttle.h"
 #include "qemu/network/nic.h"
+#include "qemu/process/launch.h"
 
 namespace baton::qemu {
 
@@ -34,6 +35,7 @@ class Machine {
   // The file of the guest's memory. Only with compare_memory.
   const Descriptor& memory() const { return memory_; }
   const Images& images() const { return images_; }
+  Disks& disks() { return disks_; }
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }
   std::vector<Nic>& nics() { return nics_; }
@@ -51,6 +53,7 @@ class Machine {
   void stop_insisting() { insists_ = false; }
   void stop();
   bool has_run() const { return has_run_; }
+  bool has_corrupt_disk() const { return has_corrupt_disk_; }
   bool should_run() const { return should_run_; }
   // It is known to run, with no command on its way that would stop it. QEMU says RESUME a moment before its
   // migration sees the guest as running, so `cont` must have been answered too.
@@ -93,6 +96,7 @@ class Machine {
   std::vector<Nic> nics_;
   Descriptor memory_;
   Images images_;
+  Disks disks_;
   Process process_;
   Monitor monitor_;
   Throttle throttle_;
@@ -110,6 +114,7 @@ class Machine {
   Time press_power_button_at_ = kNever;
   Time guest_announces_at_ = kNever;
   bool powered_off_ = false;
+  bool has_corrupt_disk_ = false;
   bool hurried_ = false;
   // The line that QEMU is writing to its standard error.
   std::string error_line_;
