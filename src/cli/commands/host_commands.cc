@@ -58,8 +58,13 @@ std::set<std::string> vms_of(Client& client, const std::string& host) {
   v1::ListVmsRequest request;
   request.set_host(host);
   std::set<std::string> names;
-  for (const v1::Vm& vm : client.list(request, SIZE_MAX)) {
-    if (vm.state() != v1::Vm::UNRECORDED) names.insert(vm.name());
+  try {
+    for (const v1::Vm& vm : client.list(request, SIZE_MAX)) {
+      if (vm.state() != v1::Vm::UNRECORDED) names.insert(vm.name());
+    }
+  } catch (const Error& error) {
+    // A host that only a claim names can be fenced too.
+    if (error.exit() != Exit::kNotFound) throw;
   }
   return names;
 }

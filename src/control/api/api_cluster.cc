@@ -160,6 +160,13 @@ absl::StatusOr<Calls::Write> plan_end(Context& context, const v1::UnrecordedVmRe
   return unless_overtaken(std::move(write), existence_of(request.name()), seen, context.fleet);
 }
 
+// A VM that ends during a rename leaves no copy to adopt. Null unless its owner has such a new name.
+const Host* new_name_of_owner(const Parts& parts, const Vm& vm) {
+  if (vm.owner->up() || !vm.owner->in_service() || !parts.context.is_current(vm.record)) return nullptr;
+  const Host* host = parts.power.table.machines().later_name_of(*vm.owner);
+  return host && host->up() && !host->vms.contains(&vm) ? host : nullptr;
+}
+
 // Baton cannot check an operator's word, but it refuses one that it knows of a reason to doubt.
 absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_journal) {
   const cluster::VmRecord& record = vm.record;
@@ -174,6 +181,7 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
     if (!status.ok()) return status;
   }
   if (!earlier_journal) {
+    if (new_name_of_owner(parts, vm)) return absl::OkStatus();
     return current && !parts.context.holds_start(vm) ? refused("{} is not waiting to be recovered", vm.name)
                                                      : absl::OkStatus();
   }
@@ -201,6 +209,7 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     const cluster::StorePosition& present = parts.context.store.position();
     if (!parts.context.is_current(record))
       migration::recover_from_backup(record, present, parts.context.new_id(), hosts_heed_backup);
+    if (const Host* host = new_name_of_owner(parts, *vm)) rename_owner(record, *host);
     record.set_timeline(present.timeline());
     record.clear_newly_placed();
     record.set_adoption(parts.context.new_id());

@@ -65,7 +65,7 @@ absl::Status validate_devices(const v1::SetPowerDevicesRequest& request) {
   return checks.status();
 }
 
-// A method that the host already has keeps its check, so that to repeat a whole fleet's settings changes nothing.
+// A method that the host already has stays in use until it is checked again, which for a whole fleet takes minutes.
 cluster::PowerRecord with_methods(const v1::SetPowerDevicesRequest::Host& given, const Host& host,
                                   const PowerTable& table, uint64_t generation) {
   cluster::PowerRecord record;
@@ -80,12 +80,13 @@ cluster::PowerRecord with_methods(const v1::SetPowerDevicesRequest::Host& given,
       const auto same = [](const auto& left, const auto& right) {
         return google::protobuf::util::MessageDifferencer::Equals(left, right);
       };
-      return table.is_checked(had, host) && had.problem().empty() &&
+      return table.is_checked(had, host) && !has_failed_check(had) &&
              std::ranges::equal(had.devices(), wanted.devices(), same);
     };
     v1::PowerMethod& method = *record.add_methods();
     *method.mutable_devices() = wanted.devices();
     method.set_checked(table.is_same_machine(host) && std::ranges::any_of(table.of(host).record.methods(), is_checked));
+    if (method.checked() && host.up()) method.set_problem(kToCheckAgain);
   }
   return record;
 }

@@ -71,9 +71,9 @@ class Changes {
     if (after.hold() != v1::HostPower::NONE && (after.hold() != before.hold() || after.absence() != before.absence()))
       add(Event::FENCE_HELD, true, {host}, after.why());
     for (int i = 0; i < after.methods_size(); ++i) {
-      const bool had_failed = i < before.methods_size() && !before.methods(i).problem().empty();
+      const bool had_failed = i < before.methods_size() && has_failed_check(before.methods(i));
       const std::string& problem = after.methods(i).problem();
-      if (!had_failed && !problem.empty()) add(Event::POWER_DEVICE_FAILED, true, {host}, problem);
+      if (!had_failed && has_failed_check(after.methods(i))) add(Event::POWER_DEVICE_FAILED, true, {host}, problem);
     }
   }
 

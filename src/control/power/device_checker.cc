@@ -27,12 +27,12 @@ void DeviceChecker::on_devices(const Host& host) {
   if (table_.of(host).record.checked_run() != host.record.run()) return schedule_.visit_within(host, 0s);
   const auto& methods = table_.of(host).record.methods();
   const auto is_new = [&](const v1::PowerMethod& method) {
+    if (method.problem() == kToCheckAgain) return true;
     return method.problem().empty() && (!method.checked() || !table_.doubt_about(method, host).empty());
   };
-  const auto has_failed = [](const v1::PowerMethod& method) { return !method.problem().empty(); };
   if (std::ranges::any_of(methods, is_new)) return schedule_.visit_within(host, 0s);
-  schedule_.visit_within(host,
-                         std::ranges::any_of(methods, has_failed) ? kShortestRetry : context_.jittered(kCheckEvery));
+  schedule_.visit_within(
+      host, std::ranges::any_of(methods, has_failed_check) ? kShortestRetry : context_.jittered(kCheckEvery));
 }
 
 void DeviceChecker::check(const Host& host) {

@@ -105,7 +105,7 @@ cluster::FencingRecord PowerTable::fencing() const {
 std::string PowerTable::first_problem(const Row& row) const {
   if (predates_restore(row)) return kFromABackup;
   for (const v1::PowerMethod& method : row.record.methods()) {
-    if (!method.problem().empty()) return method.problem();
+    if (has_failed_check(method)) return method.problem();
   }
   return {};
 }
@@ -214,7 +214,8 @@ v1::HostPower PowerTable::view_of(const Host& host) const {
   v1::HostPower view;
   *view.mutable_methods() = record.methods();
   for (v1::PowerMethod& method : *view.mutable_methods()) {
-    method.set_checked(is_checked(method, host));
+    method.set_checked(is_checked(method, host) && !(host.up() && method.problem() == kToCheckAgain));
+    if (!has_failed_check(method)) method.clear_problem();
     std::string doubt = doubt_about(method, host);
     if (doubt.empty()) continue;
     method.set_checked(false);

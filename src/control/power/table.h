@@ -10,6 +10,13 @@
 namespace baton::control {
 
 inline constexpr Duration kCheckEvery = 24h;
+// The stored `problem` of a method that an operator has given again. It stays in use until its new check, but is shown
+// as unchecked.
+inline constexpr const char* kToCheckAgain = "it is about to be checked again";
+
+inline bool has_failed_check(const v1::PowerMethod& method) {
+  return !method.problem().empty() && method.problem() != kToCheckAgain;
+}
 inline constexpr Duration kLongestBeatInterval = 10s;
 
 class PowerTable : private Fleet::Listener {

@@ -39,6 +39,15 @@ void inherit_settings(const Host& former, cluster::HostRecord& record, store::Tr
   }
 }
 
+void rename_owner(cluster::VmRecord& record, const Host& host) {
+  const std::string former = record.owner();
+  record.set_owner(host.name);
+  if (record.adopted().host() == former) record.mutable_adopted()->set_host(host.name);
+  for (cluster::Leftover& leftover : *record.mutable_leftovers()) {
+    if (leftover.host() == former) leftover.set_host(host.name);
+  }
+}
+
 bool follow_rename(cluster::VmRecord& record, const Host& former, const Host& host, const cluster::Copy& copy,
                    const Context& context) {
   if (former.up() || !context.is_current(record) || record.deleting()) return false;
@@ -52,11 +61,7 @@ bool follow_rename(cluster::VmRecord& record, const Host& former, const Host& ho
     migration::apply_change(record, HostName{former.name}, RunNumber{former.record.run()}, claim);
   }
   if (record.owner() != former.name || record.epoch() != copy.epoch()) return false;
-  record.set_owner(host.name);
-  if (record.adopted().host() == former.name) record.mutable_adopted()->set_host(host.name);
-  for (cluster::Leftover& leftover : *record.mutable_leftovers()) {
-    if (leftover.host() == former.name) leftover.set_host(host.name);
-  }
+  rename_owner(record, host);
   return true;
 }
 

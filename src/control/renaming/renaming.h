@@ -11,6 +11,8 @@ namespace baton::control {
 void inherit_settings(const Host& former, cluster::HostRecord& record, store::Transaction& transaction,
                       Context& context);
 
+// For a record whose owner has been renamed to `host`.
+void rename_owner(cluster::VmRecord& record, const Host& host);
 // If the record is current and has that very copy under the machine's former name, makes it name `host` in its place.
 // Its journal, orders and attempt then go on as after any restart of the agent.
 bool follow_rename(cluster::VmRecord& record, const Host& former, const Host& host, const cluster::Copy& copy,
