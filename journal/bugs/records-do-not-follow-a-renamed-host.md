@@ -7,6 +7,7 @@ Found by an independent test of the runbook. Each name is that of its script.
 | `adoption-after-a-rename-forgets-a-stop`, `rename-during-a-migration-strands-the-vm`, `renamed-source-cannot-resume-its-guest` | `vm adopt` took the copy for a rival of the recorded one, as after a restore |
 | `renamed-destination-hides-its-vm` | The same; and the agent kept claiming an attempt that did not name it, in place of listing the copy |
 | `vm-that-dies-in-a-rename-stays-down` | It left no copy to adopt. `vm recover` now changes the name for such a VM |
+| `second-rename-forgets-a-stop` | The machine's later name was taken to be a dead one in between |
 | `renamed-host-is-overbooked` | The new name was up, and looked empty, before it had listed its VMs |
 | `renamed-host-takes-its-vms-out-of-their-pool` | [Labels stayed with the old name](renamed-host-loses-its-cordon.md) |
 

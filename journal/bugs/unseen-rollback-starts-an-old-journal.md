@@ -13,9 +13,10 @@ This had been written down as a limit.
 | **Mark the journal's length just after each write** | Small, and it refuses only a journal that did lose writes |
 
 **Fix.** `storage/journal_marks.h`. A host that is given a shorter journal starts nothing, and the VM is `missing` until an operator recovers it.
+An independent test showed that this missed a rollback to before a restore (`rollback-across-a-restore-starts-an-old-journal`). A lineage's first write now marks the last few as superseded.
 
 **What is left.** The writes are not brought back. Nothing shows the loss if the host died before it marked any of them: within a millisecond or so, or during
-an outage of the storage. Marks are not synced. An agent of 0.2.0 neither writes nor reads them. A rollback to before a restore is compared only with its own lineage's mark.
+an outage of the storage. Marks are not synced. An agent of 0.2.0 neither writes nor reads them.
 
 **Test.** The script of this name, and `ClaimedHandover.NoVmStartsFromAJournalThatIsShorterThanItsMark`.
 `most-voters-miss-a-migration` required its VM to start by itself without a confirmed write. It now accepts that loss with `vm recover` first.

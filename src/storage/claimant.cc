@@ -55,7 +55,7 @@ void Claimant::on_process(Holder process) {
 }
 
 void Claimant::on_journal(const cluster::VmRecord& record, uint64_t length) {
-  unchecked_journal_ = Journal{mark_file(vm_, record), length};
+  marks_to_check_ = {{mark_file(vm_, record), length}, {superseded_file(vm_, record.lineage()), 0}};
 }
 
 void Claimant::record_end(const claims::End& end) {
@@ -69,7 +69,7 @@ void Claimant::record_end(const claims::End& end) {
     exited_.push_back({*process_, end});
   }
   process_.reset();
-  unchecked_journal_.reset();
+  marks_to_check_.clear();
   announced_ = false;
   start_over();
 }
@@ -129,6 +129,12 @@ const Holder* Claimant::powered_off() const {
     if (ends_read_.at(holder.token()).powered_off()) return &holder;
   }
   return nullptr;
+}
+
+const Holder* Claimant::last_to_run() const {
+  if (newest_.holders().empty()) return nullptr;
+  const Holder& first = newest_.holders(0);
+  return first.arrived_by() == 0 && ends_read_.at(first.token()).never_ran() ? nullptr : &first;
 }
 
 const Holder* Claimant::with_unread_end() const {
@@ -260,10 +266,10 @@ void Claimant::read_mark() {
     if (asked != question_) return;
     if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
     claims::JournalMark mark;
-    stale_ = from_text(result.content, mark) && mark.length() > unchecked_journal_->length;
-    if (!stale_) unchecked_journal_.reset();
+    stale_ = from_text(result.content, mark) && mark.length() > marks_to_check_.back().length;
+    if (!stale_) marks_to_check_.pop_back();
   };
-  registry_.storage().read(unchecked_journal_->mark_file, then(on_mark));
+  registry_.storage().read(marks_to_check_.back().mark_file, then(on_mark));
 }
 
 const Holder* Claimant::unproven(bool named) const {
@@ -314,7 +320,7 @@ void Claimant::try_to_claim() {
   }
   if (const Holder* holder = unproven(named)) return prove_ended(*holder);
   if (resumes() && !may_resume()) return;
-  if (unchecked_journal_) return read_mark();
+  if (!marks_to_check_.empty()) return read_mark();
 
   registry_.sign(*process_);
   *unconfirmed_.emplace().add_holders() = *process_;

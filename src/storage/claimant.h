@@ -73,8 +73,8 @@ class Claimant {
   bool has_inquired() const { return need_ == Need::kInquire && is_met(); }
   // Once it has: the process of the newest claim whose guest switched itself off, or null.
   const claims::Holder* powered_off() const;
-  // Likewise, the newest claim's only process or its source.
-  const claims::Holder* last_to_run() const { return newest_.holders().empty() ? nullptr : &newest_.holders(0); }
+  // Likewise, the newest claim's only process or its source, unless that failed to start.
+  const claims::Holder* last_to_run() const;
   // Of a claim or an end that the storage is still to be told.
   bool has_calls_left() const { return unconfirmed_ || !exited_.empty() || !ends_to_write_.empty(); }
   // No later start will have to wait for this host because of a process or an attempt that is over.
@@ -132,7 +132,7 @@ class Claimant {
   // A source has been told to name the process, and its claim may yet appear.
   bool announced_ = false;
   bool stale_ = false;
-  std::optional<Journal> unchecked_journal_;
+  std::vector<Journal> marks_to_check_;
   bool checking_ = false;
   // The process may be named by an earlier run's token; and one that was has ended, which the registry has to say.
   bool adopted_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "control/api/policies.h"
+#include "control/migrations/recovery.h"
 #include "control/parts.h"
 #include "control/renaming/renaming.h"
 #include "control/requests/etags.h"
@@ -207,8 +208,10 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     if (std::ranges::count(request.etags(), etag_of(*vm, parts.context)) == 0) return has_changed("VM", name);
     cluster::VmRecord record = vm->record;
     const cluster::StorePosition& present = parts.context.store.position();
-    if (!parts.context.is_current(record))
-      migration::recover_from_backup(record, present, parts.context.new_id(), hosts_heed_backup);
+    if (!parts.context.is_current(record)) {
+      const bool has_host = vm->owner->up() || parts.placement.choose(wish_to_recover(record, parts.context)).host;
+      migration::recover_from_backup(record, present, parts.context.new_id(), hosts_heed_backup && has_host);
+    }
     if (const Host* host = new_name_of_owner(parts, *vm)) rename_owner(record, *host);
     record.set_timeline(present.timeline());
     record.clear_newly_placed();

@@ -19,6 +19,11 @@ absl::StatusOr<Calls::Write> plan_power(const Context& context, const v1::PowerR
     return refused("VM {} is simulated, so it runs until it is deleted", name);
   if (record.deleting()) return refused("VM {} is being deleted", name);
   if (!context.is_current(record)) return refused("VM {} has not been found since the store was restored", name);
+  // Since `vm recover`, its host has yet to say whether it is still stopped. A new epoch voids that report.
+  if (record.first_epoch() == 0 && record.backed_up().stopped() && record.epoch_run() == 0) {
+    record.set_power(cluster::VmRecord::OFF);
+    record.set_epoch(record.epoch() + 1);
+  }
   if (power == cluster::VmRecord::ON && !migration::is_powered_off(record)) {
     return refused("VM {} has not stopped; 'baton vm show {}' says what it is doing", name, name);
   }

@@ -61,20 +61,22 @@ const Host* Machines::later_name_of(const Host& host) const {
   const Marks marks = marks_of(host);
   // With no card to tell them apart, many hosts of one UUID are a vendor's boards, and not one machine's names.
   const bool uuid_tells = hosts_with(marks.uuid).size() == 2;
+  const Host* found = nullptr;
   for (const size_t mark : {marks.locks, marks.first_card, uuid_tells ? marks.uuid : 0}) {
     for (const Host* other : hosts_with(mark)) {
       const bool is_later =
           other->up() || other->record.reachability_changed_at() > host.record.reachability_changed_at();
       if (is_later && other->in_service() && !can_be_told_apart(host.record.machine(), other->record.machine()))
-        return other;
+        found = found && !other->up() ? found : other;
     }
   }
-  return nullptr;
+  return found;
 }
 
 const Host* Machines::latest_name_of(const cluster::Machine& machine) const {
   const Marks marks = marks_of(machine);
-  for (const size_t mark : {marks.locks, marks.first_card, hosts_with(marks.uuid).size() == 1 ? marks.uuid : 0}) {
+  // Not by its UUID, which a new machine may share with an old one.
+  for (const size_t mark : {marks.locks, marks.first_card}) {
     const Host* latest = nullptr;
     for (const Host* host : hosts_with(mark)) {
       const cluster::Machine& known = host->record.machine();

@@ -1,6 +1,7 @@
 // Applies the store's changes to the mirror and its indexes.
 #include "control/state/fleet.h"
 
+#include <absl/strings/numbers.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -249,6 +250,12 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
   if (value && prefix == keys::kLifted && lifted_.try_emplace(name, revision).second) {
     for (Listener* listener : listeners_) listener->on_revocations();
+  }
+  if (uint64_t order = 0;
+      value && prefix == keys::kEvent && absl::SimpleHexAtoi(name.substr(0, name.find('-')), &order)) {
+    cluster::Moment recorded;
+    recorded.set_order(order);
+    stay_after(recorded, revision);
   }
   if (prefix == keys::kTopic) topics_[key] = std::max(topics_[key], revision);
   if (key == keys::kNewestCordon) newest_cordon_ = std::max(newest_cordon_, revision);

@@ -15,7 +15,7 @@ constexpr int kForebearsKept = 8;
 cluster::BackedUpGuest describe_guest(const cluster::VmRecord& record) {
   // The newest claim may be from before an earlier recovery. Epochs count on through those.
   cluster::BackedUpGuest guest = record.backed_up();
-  if (guest.lineages_size() >= kForebearsKept) guest.mutable_lineages()->erase(guest.lineages().begin());
+  while (guest.lineages_size() >= kForebearsKept) guest.mutable_lineages()->erase(guest.lineages().begin());
   if (record.has_adopted()) guest.add_lineages(record.adopted().lineage());
   guest.add_lineages(record.lineage());
   const bool is_stopped = record.power() != cluster::VmRecord::ON;
@@ -35,10 +35,14 @@ void make_current(cluster::VmRecord& record, const cluster::StorePosition& prese
   discard_attempts(record);
   record.set_generation(present.generation());
   record.set_timeline(present.timeline());
+  // A simulated VM keeps its earlier lineages, so that its host can mark their journals as superseded.
+  cluster::BackedUpGuest earlier = describe_guest(record);
+  record.clear_backed_up();
+  if (record.lineage() != 0 && hypervisor::has_journal(record.spec()))
+    record.mutable_backed_up()->mutable_lineages()->Swap(earlier.mutable_lineages());
   record.set_lineage(lineage);
   record.clear_adopted();
   record.clear_forebears();
-  record.clear_backed_up();
   record.clear_newly_placed();
   record.clear_doubted_after();
   record.clear_missing_in();
