@@ -73,7 +73,8 @@ v1::Host await_check(Context& context, const std::string& name) {
     host = context.client().get(&Stub::GetHost, name);
     return host.state() != v1::Host::UP || std::ranges::all_of(host.power().methods(), has_verdict);
   });
-  if (!std::ranges::all_of(host.power().methods(), &v1::PowerMethod::checked)) context.exit = Exit::kFailed;
+  const auto passed = [](const v1::PowerMethod& method) { return method.checked() && method.problem().empty(); };
+  if (!std::ranges::all_of(host.power().methods(), passed)) context.exit = Exit::kFailed;
   return host;
 }
 

@@ -175,7 +175,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   if (process_ == Process::kSilent && newest_epoch_started_ != 0 && trouble_.empty()) {
     trouble_ = "its process died as it started; check the host's memory";
   }
-  if (process_ == Process::kSilent && newest_epoch_started_ != 0) {
+  if (process_ == Process::kSilent && newest_epoch_started_ != 0 && !power_is_cut_) {
     claims::End end;
     end.set_never_ran(true);
     claim_.record_end(end);
