@@ -16,3 +16,6 @@ A host that joins with VMs is up only once it has listed them.
 
 **A test changed.** `test_a_host_with_a_running_guest_and_a_stopped_one…` required the adoption to drop an accepted stop. It no longer gives that stop, and the first script
 above requires it to be carried out.
+
+**Open.** `renamed-destination-leaves-a-vm-paused`: a VM that was being handed to the old name, and never ran there, stays paused until that name is fenced.
+The new agent would have to refuse attempts under the old name, on its own word that it is that machine. That was not tried.
