@@ -11,6 +11,7 @@
 
 namespace baton::qemu {
 
+// Of one disk.
 struct FlushTimes {
   // What QEMU's flush would take now. It is hypervisor::kUnknownTime before the first, and while one is overdue.
   Duration expected(Time now) const;
@@ -26,7 +27,8 @@ class FlushAhead {
   // Throws std::system_error.
   explicit FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images);
 
-  FlushTimes times() const;
+  // The sum for those of the guest's disks.
+  Duration expected(const std::vector<bool>& disks) const;
 
  private:
   struct Shared;

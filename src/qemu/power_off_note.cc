@@ -16,10 +16,10 @@ namespace {
 // An agent that was adopting the process may yet name it in a later claim, and die.
 constexpr Duration kLookAgainAfter = 1s;
 
-bool stands_for(const claims::Holder& holder, const HostName& host, const vm::Standing& standing) {
-  return host.is(holder.host()) && holder.vm_id() == standing.identity().vm_id() &&
-         holder.lineage() == standing.identity().lineage() && holder.epoch() == standing.epoch() &&
-         holder.arrived_by() == standing.arrived_by();
+// Its host may have been renamed.
+bool stands_for(const claims::Holder& holder, const vm::Standing& standing) {
+  return holder.vm_id() == standing.identity().vm_id() && holder.lineage() == standing.identity().lineage() &&
+         holder.epoch() == standing.epoch() && holder.arrived_by() == standing.arrived_by();
 }
 
 void write_note(const hypervisor::VmArguments& arguments, const vm::Standing& standing) {
@@ -33,7 +33,7 @@ void write_note(const hypervisor::VmArguments& arguments, const vm::Standing& st
   end.set_powered_off(true);
   for (const claims::Holder& holder : claim.holders()) {
     const std::string name = storage::end_file(arguments.vm, holder);
-    if (stands_for(holder, arguments.host, standing) && !folder.read(name)) folder.create(name, storage::to_text(end));
+    if (stands_for(holder, standing) && !folder.read(name)) folder.create(name, storage::to_text(end));
   }
 }
 

@@ -124,6 +124,7 @@ void Sender::resume() {
 }
 
 void Sender::query() {
+  machine_.disks().count_requests(machine_.monitor());
   round_ends_at_.reset();
   count([this] { report(); });
 }
@@ -270,7 +271,8 @@ vm::DeviceStatus& Sender::report() {
     status.set_stop_copy_bytes(kMachineState.count());
     const v1::QemuSettings& settings = machine_.spec().qemu();
     // The first status gives the least that any pause will take.
-    const Duration flush = flush_ahead_ ? flush_ahead_->times().expected(Time::clock::now()) : 0s;
+    const Duration flush =
+        flush_ahead_ ? flush_ahead_->expected(machine_.disks().may_need_flush(Time::clock::now())) : 0s;
     const bool emulated = std::string_view(machine_.accelerator()) == kEmulation;
     status.set_stop_us(to_us(flush + time_to_load(settings, emulated)));
     status.set_resume_us(to_us(time_to_start_queues(settings)));

@@ -113,6 +113,7 @@ void VmLoop::ping_qemu(const vm::Command& ping) {
     pinging_qemu_ = false;
     handover_.on_command(ping);
   };
+  machine_->disks().count_requests(machine_->monitor());
   machine_->monitor().post({.name = "query-status", .on_return = on_return});
 }
 

@@ -59,12 +59,21 @@ def test_a_guest_runs_on_neither_host_until_its_disk_can_be_read_again(guest, di
 
 
 def test_a_guest_is_not_paused_for_a_flush_that_its_budget_has_no_time_for(guest, disk):
+    guest.type("while sleep 0.2; do dd if=/init of=/dev/vda bs=4k seek=1600 conv=sync oflag=direct 2>&-; done &")
+    guest.stat()
     disk.flush_s = 2
     refused = guest.cluster.json("migrate", "db", "--pause-budget", "2s", "--deadline", "10m", status=1)
     assert refused["failure"]["advice"].startswith("allow a pause of")
     assert not refused.get("tally", {}).get("pauses_undone")
     disk.flush_s = 0
     assert_sound(guest)
+
+
+def test_a_slow_disk_that_the_guest_has_not_written_does_not_count(disk, start_cluster):
+    cluster = start_cluster("--images", disk.path.parent, "--hosts", 2)
+    cluster.run("vm", "create", "db", "--memory", "128MiB", "--disk", "db.qcow2")
+    disk.flush_s = 10
+    cluster.run("migrate", "db", *PATIENT)
 
 
 @pytest.mark.xfail(reason="nothing cuts QEMU's flush short")

@@ -39,6 +39,17 @@ def test_the_power_of_a_process_that_never_answers_a_new_agent_can_be_cut(cluste
     assert not guest.qemu_pids()
 
 
+def test_a_vm_that_never_answers_a_new_agent_is_unknown_and_can_be_restarted(cluster):
+    cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
+    processes = cluster.vm_processes("host-0")
+    cluster.kill("host-0")
+    for pid in processes:
+        os.kill(pid, signal.SIGSTOP)
+    cluster.start("host-0")
+    eventually(lambda: "does not answer" in cluster.await_state("vm", "db", "UNKNOWN")["waiting_for"], "the reason")
+    cluster.run("vm", "restart", "db")
+
+
 def test_a_guest_that_powers_off_with_no_agent_stays_off_when_its_host_dies(cluster):
     guest = Guest(cluster, "db")
     guest.stat()

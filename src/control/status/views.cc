@@ -169,7 +169,7 @@ v1::Vm::State Views::state_if_responsive(const Vm& vm) const {
   if (is_held(vm)) return v1::Vm::UNKNOWN;
   if (!vm.owner->up()) return v1::Vm::UNKNOWN;
   if (migration::owners_start_failure(vm.record)) return v1::Vm::FAILED;
-  if (!is_said_to_run(vm)) return v1::Vm::STARTING;
+  if (!is_said_to_run(vm) && !(reports_.is_unresponsive(vm) && vm.record.migration().empty())) return v1::Vm::STARTING;
   return vm.record.migration().empty() ? v1::Vm::RUNNING : v1::Vm::MIGRATING;
 }
 

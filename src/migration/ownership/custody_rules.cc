@@ -44,6 +44,8 @@ Custody::Wish Custody::reconcile(Time now, Actions& actions) {
   const bool is_this_vm = newest_epoch_started_ != 0 || (identified_ && record_describes(*identified_));
   if (process_ == Process::kSilent && is_this_vm && record().deleting()) kill("the VM is being deleted", actions);
   if (process_ == Process::kSilent && is_this_vm) follow_power_cut(actions);
+  if (process_ == Process::kSilent && is_this_vm && identified_ && identified_->epoch() == record().restart_epoch())
+    kill("an operator restarted the VM", actions);
   return std::nullopt;
 }
 

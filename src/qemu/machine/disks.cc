@@ -35,6 +35,32 @@ void Disks::check(Monitor& monitor, const Done& done) {
       {.name = "query-named-block-nodes", .arguments = {{"flat", true}}, .on_return = on_nodes, .on_error = on_error});
 }
 
+void Disks::count_requests(Monitor& monitor) {
+  const auto on_return = [this](const nlohmann::json& devices) {
+    for (const nlohmann::json& device : devices) {
+      const auto disk = std::ranges::find(disks_, device.value("node-name", ""), &Disk::node);
+      if (disk == disks_.end()) continue;
+      const uint64_t writes = device.at("stats").at("wr_operations");
+      const uint64_t flushes = device.at("stats").at("flush_operations");
+      if (std::exchange(disk->writes, writes) != writes) {
+        disk->written_at = Time::clock::now();
+        disk->flushed = false;
+      }
+      disk->flushed |= std::exchange(disk->flushes, flushes) != flushes;
+    }
+  };
+  if (!disks_.empty()) monitor.post({.name = "query-blockstats", .on_return = on_return});
+}
+
+std::vector<bool> Disks::may_need_flush(Time now) const {
+  // A guest that has written so lately may well do so again before its pause.
+  const Time lately = now - 10s;
+  std::vector<bool> needs(disks_.size());
+  std::transform(disks_.begin(), disks_.end(), needs.begin(),
+                 [lately](const Disk& disk) { return !disk.flushed || disk.written_at > lately; });
+  return needs;
+}
+
 // The new node is inactive until the next `cont`, so it needs none of the locks that the old one still has.
 void Disks::replace(Monitor& monitor, Disk& disk, const Done& done) {
   Disk next = disk;

@@ -19,6 +19,11 @@ class Disks {
     // The id of its virtio device, and QEMU's BlockdevOptions for its present node.
     std::string device;
     nlohmann::json options;
+    // The guest's requests as last counted; when a count last found writes, and whether one has found a flush since.
+    uint64_t writes = 0;
+    uint64_t flushes = 0;
+    Time written_at = Time::min();
+    bool flushed = true;
 
     std::string node() const { return options.at("node-name"); }
   };
@@ -31,6 +36,12 @@ class Disks {
   bool suspected() const { return suspected_; }
   // Ends the suspicion if every node has its driver. Otherwise it tries to replace one, and must be called again.
   void check(Monitor& monitor, const Done& done);
+
+  // QEMU flushes only a disk that was written after its last flush. It does not say which those are, so call this
+  // often.
+  void count_requests(Monitor& monitor);
+  // For each disk.
+  std::vector<bool> may_need_flush(Time now) const;
 
  private:
   void replace(Monitor& monitor, Disk& disk, const Done& done);
