@@ -42,7 +42,7 @@ void add_percent(CLI::App& command, const std::string& name, const std::function
       throw CLI::ValidationError(name, "'" + text + "' is not a whole percentage, such as 5%");
     set(percent);
   };
-  command.add_option_function<std::string>(name, take, help)->type_name("PERCENT");
+  command.add_option_function<std::string>(name, take, help)->type_name("SHARE");
 }
 
 CLI::Validator not_empty() {
