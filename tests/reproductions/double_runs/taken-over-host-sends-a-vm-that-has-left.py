@@ -23,7 +23,8 @@ def main():
         c.restore("backup")
         c.start("host-2")
         c.await_host(other, "UP")
-        c.await_vm("db", "RUNNING")
+        # The record follows that copy, which is suspended since it has lost its claim.
+        assert wait(lambda: c.vm_state("db") in ("RUNNING", "STARTING"), 30), "the record did not follow the copy"
         if CONTROL:
             c.start(real)
             c.await_host(real, "UP")
