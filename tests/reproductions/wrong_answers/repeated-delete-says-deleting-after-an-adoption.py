@@ -27,7 +27,8 @@ def main():
         c.await_host("host-0", "UNREACHABLE")
         c.run(*delete, "--no-wait")
         c.run("vm", "adopt", "db", "--on", "host-3")
-        c.await_vm("db", "RUNNING")
+        # That copy is suspended while the host that is off has the claim.
+        assert wait(lambda: c.vm_state("db") in ("RUNNING", "STARTING"), 30), "the record did not follow the copy"
         return c.say(*delete, *(() if CONTROL else ("--no-wait",))).returncode == 0
 
 
