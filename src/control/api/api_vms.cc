@@ -81,6 +81,8 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
     return absl::ResourceExhaustedError(fmt::format(
         "{}% of the fleet is kept free for restarts; add a host, or lower `baton fencing set --reserve`", reserve));
   }
+  if (reserve > 0 && parts.spare_room.is_anothers_turn(SpareRoom::Booker::kCreations))
+    return not_yet("others are taking turns at the fleet's spare room; repeat the call");
 
   cluster::VmRecord record;
   record.set_name(request.name());
@@ -105,7 +107,9 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   keep_apart(write.transaction, record.policy(), host, fleet);
   swap_in(write.transaction, keys::kVm + request.name(), 0, record);
   const HoldId hold = parts.placement.hold(request.name(), host, Resources::of(request.spec()), Bytes{}, nullptr);
-  write.afterwards = [&parts, hold](const store::Outcome& outcome) {
+  write.afterwards = [&parts, hold, reserve, arrived](const store::Outcome& outcome) {
+    if (reserve > 0 && outcome.kind == store::Outcome::Kind::kConflict)
+      parts.spare_room.on_conflict(SpareRoom::Booker::kCreations, arrived);
     after_creation(outcome, parts.context);
     parts.placement.release(hold);
   };
@@ -121,7 +125,7 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const v1::Chang
   const Migration* migration = context.fleet.migration(vm->record.migration());
   if (!vm->record.migration().empty() && !migration)
     return not_yet("its migration has only just begun; repeat the call");
-  if (migration && migration->stored().drain().empty()) {
+  if (migration && migration->stored().drain().empty() && migration->stored().separates_from().empty()) {
     return refused("VM {} is migrating; wait for migration {} or cancel it", name, migration->name);
   }
   if (!is_of_same_vm(request.etag(), *vm, context)) return has_changed("VM", name);

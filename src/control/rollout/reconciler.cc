@@ -227,6 +227,7 @@ void RolloutReconciler::begin_hosts(const Rollout& rollout) {
   if (most == 0) return;
   if (context_.now() < next_search_ || context_.fleet.caught_up() < written_at_)
     return alarm_.ring_by(std::max(next_search_, next_pass_));
+  if (helpers_.spare_room.is_anothers_turn(SpareRoom::Booker::kRollout)) return;
   helpers_.recovery_room.update();
   std::vector<const Host*> hosts = next_candidates(rollout, most);
   while (!hosts.empty() && !has_room_for(rollout, hosts)) hosts.resize(hosts.size() / 2);
@@ -301,7 +302,10 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
   // limits were checked, whichever planner sent them and however late they arrived.
   const std::string window = keys::kTopic + "rollout-window";
   store::Transaction transaction{.conditions = {context_.fleet.no_new_decisions(window)}, .puts = {{window, "begun"}}};
-  if (reserve_of(rollout.record, helpers_.percent_for_restarts()) > 0) helpers_.spare_room.book_for_hosts(transaction);
+  if (reserve_of(rollout.record, helpers_.percent_for_restarts()) > 0) {
+    helpers_.spare_room.book_for_hosts(transaction);
+    booking_since_ = std::min(booking_since_, context_.now());
+  }
   for (const Host* host : hosts) {
     absl::StatusOr<NewDrain> drain = plan_drain_of(rollout, host->name, context_);
     // There are too many drains for now.
@@ -383,7 +387,12 @@ void RolloutReconciler::commit(const Rollout& rollout, const Host* host, store::
   context_.commit(std::move(transaction), [this, host](const store::Outcome& outcome) {
     writing_.erase(host);
     if (host) return review_soon(*host);
-    if (committed(outcome)) written_at_ = outcome.revision;
+    if (committed(outcome)) {
+      written_at_ = outcome.revision;
+      booking_since_ = kNever;
+    } else if (booking_since_ != kNever && !unknown(outcome)) {
+      helpers_.spare_room.on_conflict(SpareRoom::Booker::kRollout, booking_since_);
+    }
     alarm_.ring_by(next_pass_);
   });
 }

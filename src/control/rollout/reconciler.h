@@ -76,6 +76,8 @@ class RolloutReconciler : public Fleet::Listener {
   Time next_pass_;
   Time next_search_;
   Time next_sweep_;
+  // Since when its writes that book the reserve have not committed.
+  Time booking_since_ = kNever;
   Alarm alarm_;
 };
 

@@ -8,6 +8,12 @@
 namespace baton::control {
 namespace {
 
+constexpr char kByRollout[] = "rollout";
+constexpr char kTurn[] = "turn of ";
+constexpr Duration kPatience = 1s;
+// Long enough for a batch of creations, which takes about five round trips to the store.
+constexpr Duration kTurnLasts = 2s;
+
 std::array<double, 3> amounts_of(const Resources& resources) {
   const auto counted = [](int64_t amount) {
     return amount > 0 && amount != Resources::kUnlimited ? static_cast<double>(amount) : 0;
@@ -52,6 +58,30 @@ void SpareRoom::on_other_record(const std::string& key, const std::string* value
   if (key != booking_.key || !value || revision <= booking_.revision) return;
   if (*value != booking_.value) booked_since_ = revision;
   booking_ = {key, *value, revision};
+  if (value->starts_with(kTurn)) {
+    turn_ = *value;
+    turn_ends_ = context_.now() + kTurnLasts;
+  } else if (*value == kByRollout && turn_ == turn_of(Booker::kRollout)) {
+    turn_ends_ = Time::min();
+  }
+}
+
+std::string SpareRoom::turn_of(Booker booker) const {
+  return kTurn + (booker == Booker::kRollout ? std::string("the rollout") : context_.options.name);
+}
+
+bool SpareRoom::is_anothers_turn(Booker booker) const {
+  return context_.now() < turn_ends_ && turn_ != turn_of(booker);
+}
+
+void SpareRoom::on_conflict(Booker booker, Time trying_since) {
+  if (is_taking_a_turn_ || context_.now() < std::max(trying_since + kPatience, turn_ends_)) return;
+  const bool has_the_key = booker == Booker::kRollout ? booking_.value == kByRollout
+                                                      : booking_.value.starts_with(context_.options.name + ":");
+  if (has_the_key) return;
+  is_taking_a_turn_ = true;
+  context_.commit({.puts = {{booking_.key, turn_of(booker)}}},
+                  [this](const store::Outcome&) { is_taking_a_turn_ = false; });
 }
 
 void SpareRoom::book_for_vm(store::Transaction& transaction) const {
@@ -61,7 +91,7 @@ void SpareRoom::book_for_vm(store::Transaction& transaction) const {
 void SpareRoom::book_for_hosts(store::Transaction& transaction) const {
   transaction.conditions.push_back(
       {.key = booking_.key, .revision = std::min(booking_.revision, context_.fleet.caught_up())});
-  transaction.puts.push_back({booking_.key, "rollout"});
+  transaction.puts.push_back({booking_.key, kByRollout});
 }
 
 void SpareRoom::recount(const Host& host) {

@@ -25,6 +25,12 @@ class SpareRoom : public Fleet::Listener {
   // No hold counts the hosts that this one takes out, so it also stops this controller's own creations.
   void book_for_hosts(store::Transaction& transaction) const;
 
+  // A stream of bookings would starve anyone who is further from the store. So one who has tried in vain for a while
+  // takes a turn, during which the others wait. That only spares conflicts: the conditions hold as ever.
+  enum class Booker { kCreations, kRollout };
+  void on_conflict(Booker booker, Time trying_since);
+  bool is_anothers_turn(Booker booker) const;
+
  private:
   using Amounts = std::array<double, 3>;
   // A resource that a host does not limit counts as 0.
@@ -37,8 +43,9 @@ class SpareRoom : public Fleet::Listener {
   void on_drain(const Drain& drain) override;
   void on_other_record(const std::string& key, const std::string* value, Revision revision) override;
   void recount(const Host& host);
+  std::string turn_of(Booker booker) const;
 
-  const Context& context_;
+  Context& context_;
   const Placement& placement_;
   bool counting_ = false;
   std::unordered_map<const Host*, Share> shares_;
@@ -46,6 +53,10 @@ class SpareRoom : public Fleet::Listener {
   // As in Host.
   store::Entry booking_;
   Revision booked_since_ = 0;
+  // The value of the key that began the latest turn.
+  std::string turn_;
+  Time turn_ends_ = Time::min();
+  bool is_taking_a_turn_ = false;
 };
 
 }  // namespace baton::control

@@ -68,6 +68,15 @@ TEST_F(GroupRepairTest, TheOneThatAsksForNoNoticeMoves) {
   EXPECT_TRUE(record("db-b").has_attempt());
 }
 
+TEST_F(GroupRepairTest, AVmWhoseMoveIsQueuedCanBeDeleted) {
+  bring_together("notice_ms: 3600000");
+  add_a_third_rack();
+  const std::string vm = migration(migrations_of_both()).vm();
+  ASSERT_TRUE(call(&Api::delete_vm, named(vm)).ok());
+  wait(1s);
+  EXPECT_THAT(call(&Api::get_vm, named(vm)), Fails(absl::StatusCode::kNotFound));
+}
+
 TEST_F(GroupRepairTest, MovesThatFailAreNotRepeatedAtOnce) {
   bring_together();
   add_a_third_rack();

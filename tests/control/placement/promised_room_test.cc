@@ -33,6 +33,15 @@ class PromisedRoomTest : public Rig {
     }
     wait(5s);
   }
+  // Each write that books the reserve finds that another controller has just done so, unless a turn holds that back.
+  void outrun_every_booking() {
+    store.on_sent = [this, turn_ends = Time::min()](const store::Transaction& sent) mutable {
+      const auto put = std::ranges::find(sent.puts, keys::kReserveBooking, &store::Entry::key);
+      if (put == sent.puts.end()) return;
+      if (put->value.starts_with("turn")) turn_ends = queue.now() + 2s;
+      if (queue.now() >= turn_ends) store.write({.puts = {{keys::kReserveBooking, "nearer:1:0"}}});
+    };
+  }
   size_t stored_under(const std::string& prefix) const {
     return std::ranges::count_if(store.entries(), [&](const auto& entry) { return entry.first.starts_with(prefix); });
   }
@@ -72,6 +81,25 @@ TEST_F(PromisedRoomTest, AThousandVmsCanBeCreatedTogetherUnderAReserve) {
   call(&Api::set_fencing, "policy { reserve_percent: 10 }").value();
   create_together(500, {&nodes.front(), &nodes.back()});
   EXPECT_EQ(stored_under(keys::kVm), 1000);
+}
+
+TEST_F(PromisedRoomTest, ACreationAndARolloutThatKeepLosingTheReserveEachGetATurn) {
+  add_hosts(4, {.slots = 4});
+  call(&Api::set_fencing, "policy { reserve_percent: 10 }").value();
+  outrun_every_booking();
+  EXPECT_TRUE(call(&Api::create_vm, "name: 'new' host: 'h1' spec { memory_bytes: 1 }").ok());
+  call(&Api::start_rollout, "name: 'r' selector { hosts: 'h0' } limits { max_hosts: 1 }").value();
+  wait(5s);
+  EXPECT_EQ(stored_under(keys::kCordon), 1);
+}
+
+TEST_F(PromisedRoomTest, ACreationWaitsOutAnotherControllersTurnThoughThatNeverUsesIt) {
+  add_hosts(4, {.slots = 4});
+  call(&Api::set_fencing, "policy { reserve_percent: 10 }").value();
+  store.write({.puts = {{keys::kReserveBooking, "turn of another"}}});
+  const Time began = queue.now();
+  EXPECT_TRUE(call(&Api::create_vm, "name: 'new' spec { memory_bytes: 1 }").ok());
+  EXPECT_GE(queue.now() - began, 2s);
 }
 
 TEST_F(PromisedRoomTest, TheReserveAllowsForTheVmsThatADrainHasYetToMove) {
