@@ -42,7 +42,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A value put by hand counts as damage | Impossible | It has no checksum, like a damaged one |
 | Guests answer late after the store and a host restart | Open; no fix tried | [The founding](bugs/whole-store-and-host-restart-slowly.md) |
 | **Pauses** | | |
-| A real guest's flush overruns | Fixed for storage that is slow beforehand; otherwise open, with no test | [The prediction](bugs/real-guests-pause-is-mispredicted.md) |
+| A real guest's flush overruns | Fixed for storage that is slow beforehand; otherwise open | [The prediction](bugs/real-guests-pause-is-mispredicted.md) |
 | QEMU sets up taps in the pause | Open; no test, and no fix tried | [qemu-process](qemu-process.md) |
 | A stolen core overruns a pause | Impossible on a host that does not run | `stolen-core-overruns-a-pause` |
 | A dead host in the handover leaves the VM paused | Impossible | The destination may be running it |

@@ -12,4 +12,6 @@ The simulator's checker forbade any arrival after a drain had ended as incomplet
 armed attempt back, so that rule and the time limit cannot both hold. The checker now allows an arrival by an attempt, if the drain was out of
 time and lists that VM as a blocker. That change had an independent review.
 
+An independent check of clients' records then found such a VM counted as both moving and blocked (`timed-out-drain-counts-a-vm-twice`). It is now blocked only once its migration has failed.
+
 **Test.** The script of this name, and the tests of the time limit in `tests/control/short_room_test.cc`.

@@ -4,7 +4,10 @@ Each find of theirs has a test, and a file in [bugs/](../bugs/). These leads hav
 
 ## The record of clients' requests
 
-RECORD
+13 runs on c933c25d (seeds 9201 to 9213), judged by 68 rules, lost no confirmed write and ran no VM twice. Two had a rollout while hosts died and were fenced, and controllers,
+the store and the storage failed; only two real guests moved live in those. Four promises broke: two by a drain's counts, since fixed, and two by
+[a destination's failed mount](../bugs/destinations-failed-mount-keeps-a-vm-down.md). The record cannot judge most of the 239, among them those on adoption, renames, rollbacks, revocations and metrics.
+The recorder is `tools/recorder` of commit f8053286, and is not part of the project's checks.
 
 ## Seen once
 
@@ -15,6 +18,9 @@ RECORD
 - 5 of 43 faulted handovers rebooted a guest whose source was unharmed. Each killed the destination 3 to 6 ms after the grant, which fits [the time between its claim and its run](../claiming-before-running.md). None was traced.
 - A guest that wrote after its mount had died was paused eight times.
 - Restoring one backup a second time logs `store_rolled_back`. After two renames in a row, the middle name keeps a phantom copy, and cannot be removed.
+- A guest that powered off with no agent gets an event at the fence which says that it is to start. It rightly stays off.
+- After a `chmod` of its kernel, the move of a guest of 0.2.0 costs one or two undone pauses.
+- A host's power was cut, and it was not fenced in the 5 s for which it was off.
 - A rollout's dry run leaves out a removed host that it was given by name.
 - `DataDisk.ALostProcessDoesNotPassForAnEmptyDisk` fails about 4% of its repeats in one process under load, on 0ce8a3db too. It has not failed under CTest.
 - `RealGuest.MovesBackAndForth…` failed once under load, and then passed 431 times.

@@ -92,6 +92,10 @@ TEST_F(ShortRoomTest, ItsTimeLimitHoldsThoughAHostNeverEndsItsMigration) {
   wait(6s);
   ASSERT_TRUE(record("vm").attempt().cancel());
   EXPECT_EQ(drain(name).state(), v1::Drain::INCOMPLETE);
+  EXPECT_EQ(drain(name).blockers_size(), 1);
+  EXPECT_EQ(drain(name).vms_moving() + drain(name).vms_blocked(), 1);
+  fail("vm", v1::REASON_CANCELLED, /*retry=*/false);
+  wait(2s);
   EXPECT_EQ(drain(name).vms_blocked(), 1);
 }
 

@@ -85,6 +85,7 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
 
 cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fleet& fleet) {
   v1::Drain& view = *record.mutable_drain();
+  const uint32_t left_behind = view.vms_blocked() + view.vms_moving();
   for (const std::string& name : std::exchange(*record.mutable_last_migrations(), {})) {
     const Migration* migration = fleet.migration(name);
     if (!migration) continue;
@@ -96,9 +97,11 @@ cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fle
     const auto blocker = std::find_if(view.blockers().begin(), view.blockers().end(),
                                       [&](const auto& each) { return each.vm() == stored.vm(); });
     if (blocker != view.blockers().end()) view.mutable_blockers()->erase(blocker);
-    view.set_vms_blocked(std::min(view.vms_blocked(), view.vms_total() - view.vms_moved()));
   }
   view.set_vms_moving(record.last_migrations_size());
+  // A VM that is still moving after the time limit counts as blocked only once that has failed.
+  const uint32_t others = view.vms_total() - std::min(view.vms_total(), view.vms_moved() + view.vms_moving());
+  if (record.out_of_time()) view.set_vms_blocked(std::min(left_behind, others));
   return record;
 }
 
