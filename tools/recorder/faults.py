@@ -17,6 +17,8 @@ WEIGHTS.update(cut_controller=2, short_queue=0.7, dark_outlet=0.4, retire=0.3, s
 WEIGHTS.update(break_link=12, at_phase=16)
 if "links" in os.environ.get("MIX", ""):  # Mostly broken links, so that the rules that faults excuse get cases.
     WEIGHTS.update(break_link=250)
+if "deaths" in os.environ.get("MIX", ""):
+    WEIGHTS.update(power_off=14, rack=3, silence=8, blackout=3, storage=8, break_link=2, at_phase=8)
 ANYWHERE = ("kill", "freeze", "power_off", "cut")
 SHARED = ("break_link", "at_phase", "cut", "cut_controller", "storage", "short_queue", "dark_outlet")
 

@@ -80,3 +80,20 @@ def an_unfinished_migration_says_why(r):
     for name, views in r.views["migrations"].items():
         mute = [v["t0"] for v in views if v["state"] not in OVER and not v.get("waiting_for")]
         yield len(mute) < 15, f"{name} said nothing from {mute[:1]}"
+
+
+@rule(13, 17, 61, 63, 70)
+def the_runbooks_step_was_due(r):
+    """Only a handover that a restore cut short needs an operator, who ends a copy only once the VM runs elsewhere."""
+    steps = [e for e in r.of["command"] if e["words"][0] == "vm"]
+    for step in steps:
+        _, verb, vm, _, host = step["words"][:5]
+        what = f"{step['words'][:5]} at {step['t0']:.2f}"
+        own = [e for e in r.of["history"] if (e.get("vm"), e.get("host")) == (vm, host) and e["t"] < step["t0"]]
+        began = max([e["t"] for e in own if e["what"] == "attempt" and e["phase"] == "setup"], default=EVER)
+        yield any(began < e["t0"] < step["t0"] for e in r.of["restored"]), f"{what}: its attempt met no restore"
+        runs = [c for c in r.named[vm] if c["host"] != host and c["t1"] < step["t0"] and step["t1"] < c["end0"]]
+        last = [e for e in r.of["history"] if e.get("vm") == vm and e["what"] in ("run", "stop") and e["t"] < step["t0"]][-1]
+        elsewhere = last["what"] == "run" and any(c["host"] == last["host"] for c in runs)
+        yield step["status"] != 0 or elsewhere == (verb == "end"), f"{what}: the last was {last}"
+        yield any(o["status"] == 0 and o["words"][:5] == step["words"][:5] and abs(o["t0"] - step["t0"]) < 10 for o in steps), f"{what}: {step['said']}"

@@ -12,6 +12,8 @@ WEIGHTS.update(policy=6, restart=3, bandwidth=1, dry_run=1, repeat=3, intrude=0.
 WEIGHTS.update(stop=1.2, start=6, move_real=9, create_real=2)
 if "links" in MIX:
     WEIGHTS.update(migrate=22, retune=5, bandwidth=3, restart=1, delete=1)
+if "drains" in MIX:
+    WEIGHTS.update(drain=12, lift=14, restart=10, stop=4)
 OPERATORS = ["operator-ann", "operator-bob"]
 OVER = ("COMPLETED", "FAILED", "RELOCATED", "OUTCOME_LOST", "FINISHED", "INCOMPLETE", "CANCELLED", "EXPIRED")
 RACKS = sorted(set(RACK.values()))
