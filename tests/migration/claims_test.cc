@@ -1,5 +1,7 @@
 // What a host does, and tells the store, while the shared storage hangs or another host holds the claim.
 #include "storage/journal_marks.h"
+#include <gtest/gtest-spi.h>
+
 #include "tests/migration/script.h"
 
 namespace baton::migration {
@@ -171,6 +173,18 @@ TEST(ClaimedHandover, ACopyIsNotSuspendedForAClaimFromItsOwnPast) {
     EXPECT_THAT(host.vm("found { " + standing + " }"), ElementsAre("store LOOK"));
     EXPECT_THAT(host.custody().claim_obstacle().why(), HasSubstr("host b holds the claim"));
   }
+}
+
+// Expected to fail: the bug is open, and among the README's known issues.
+TEST(ClaimedHandover, AVmThatArrivesAsItsMountFailsConfirmsWrites) {
+  Script host{"b"};
+  reach_prepared(host);
+  host.peer("grant { step: 9 digest: 42 }");
+  host.vm("running { epoch: 6 arrived_by: 3 }");
+  host.vm("append { epoch: 6 }");
+  host.wait(10s);
+  // The journal takes its writes only once the record names it.
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(host.wait(20s), testing::Contains("store CLAIM")), "store CLAIM");
 }
 
 }  // namespace
