@@ -65,6 +65,7 @@ bool Convergence::advance(const Situation& situation, bool armed, bool may_pause
     return false;
   }
   // A throttle is of no use while nothing may be sent, or the destination could not take the VM.
+  throttle_met_silence_ |= throttle_ > 0 && situation.flow.destination_is_held_up;
   const bool held_up = situation.flow.kept_quiet || waits_for_destination(situation);
   held_up_since_ = held_up ? held_up_since_.value_or(situation.now) : std::optional<Time>{};
   if (held_up_since_) {
@@ -219,7 +220,14 @@ std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) 
   const bool too_far = too_far_since_ && situation.now - *too_far_since_ >= situation.limits.deadline / 8;
   if ((too_far && situation.past_half_time()) || reserver_.nothing_could_fit(situation))
     return explain_pause_budget(situation);
-  if (stalled(situation)) return explain_stall(situation);
+  if (stalled(situation)) {
+    cluster::Ending ending = explain_stall(situation);
+    if (throttle_met_silence_) {
+      *ending.mutable_failure()->mutable_detail() +=
+          "; some throttling was lost while the destination or the link was silent, so another migration may succeed";
+    }
+    return ending;
+  }
   if (situation.age < last_moment(situation.limits)) return std::nullopt;
   if (reserver_.has_misfit() && !situation.could_fit(reserver_.pause_rate(situation)))
     return explain_pause_budget(situation);

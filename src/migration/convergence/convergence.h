@@ -76,6 +76,7 @@ class Convergence {
   Duration guest_lost_{};
   // What that was when the throttle last went on.
   Duration lost_before_throttle_{};
+  bool throttle_met_silence_ = false;
 };
 
 }  // namespace baton::migration

@@ -24,6 +24,8 @@ dirty_mib_s = 200
 hot_fraction = 0.22
 devices = [{{ count = 1, initial_mib = 0.05{REGROW} }}]"""
 
+TIMED = True
+
 
 def main():
     with Lab("--hosts", 2, "--legacy-hosts", 1) as lab:

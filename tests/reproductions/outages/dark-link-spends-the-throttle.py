@@ -22,6 +22,8 @@ VM = """memory_mib = 16
 dirty_mib_s = 150
 hot_fraction = 0.55"""
 
+TIMED = True
+
 
 def main():
     with Lab("--hosts", 2) as lab:

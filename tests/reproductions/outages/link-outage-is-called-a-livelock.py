@@ -24,6 +24,8 @@ DEADLINE_S = 16
 VM = """memory_mib = 1
 devices = [{ count = 2, initial_mib = 0.2, load_ms = 700, regrow = [{ mib = 0.05, first_ms = 300, every_ms = 1500 }] }]"""
 
+TIMED = True
+
 
 def main():
     with Lab("--hosts", 2) as lab:

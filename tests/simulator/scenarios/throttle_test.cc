@@ -7,14 +7,14 @@
 namespace baton::simulator {
 namespace {
 
-// The first device needs a short throttle. The second one's load keeps the attempt from being armed at once.
+// The first device needs a short throttle. The second one's load puts that off for two seconds.
 constexpr const char* kRegrowing = R"(
     memory_bytes: 4000000
     devices { count: 1 model: "a1" initial_bytes: 100000 can_regrow: true
               behaviour { load_ms: 100 regrow { bytes: 100000 chance: 1 every_ms: 90 } } }
     devices { count: 1 model: "a1" initial_bytes: 100000 behaviour { load_ms: 2000 } })";
 
-enum class From { kPrecopy, kThrottle };
+enum class From { kStart, kPrecopy, kThrottle };
 
 void expect_to_move_despite(const std::function<Executor&(World&)>& frozen, From from, Duration length) {
   Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
@@ -24,11 +24,17 @@ void expect_to_move_despite(const std::function<Executor&(World&)>& frozen, From
   Stage stage(scenario, /*seed=*/1);
   World& world = stage.world;
   stage.people.migrate(vm_name(0), host_name(1));
-  world.run_for(500ms);
-  const auto is_throttled = [&] { return world.hosts[0].vms().find(vm_name(0))->throttle_percent() > 0; };
-  ASSERT_TRUE(from == From::kPrecopy || world.run_until(is_throttled, 20s));
+  if (from != From::kStart) world.run_for(500ms);
+  const auto is_throttled = [&] {
+    const model::Process* process = world.hosts[0].vms().find(vm_name(0));
+    return process && process->throttle_percent() > 0;
+  };
+  ASSERT_TRUE(from != From::kThrottle || world.run_until(is_throttled, 20s));
   frozen(world).hold();
-  world.run_for(length);
+  Duration throttled{};
+  for (const Time end = world.now() + length; world.now() < end; world.run_for(10ms))
+    throttled += is_throttled() * 10ms;
+  EXPECT_LE(throttled, 200ms);
   frozen(world).release();
   stage.run_until_migrations_finish(60s);
   stage.expect_completed(1);
@@ -36,12 +42,12 @@ void expect_to_move_despite(const std::function<Executor&(World&)>& frozen, From
 
 TEST(Throttle, WaitsForTheSourcesStorage) {
   const auto mount = [](World& world) -> Executor& { return world.hosts[0].storage().server(); };
-  expect_to_move_despite(mount, From::kPrecopy, 8s);
+  expect_to_move_despite(mount, From::kStart, 8s);
 }
 
 TEST(Throttle, WaitsForTheDestinationsStorage) {
   const auto mount = [](World& world) -> Executor& { return world.hosts[1].storage().server(); };
-  expect_to_move_despite(mount, From::kThrottle, 3s);
+  expect_to_move_despite(mount, From::kPrecopy, 4s);
 }
 
 TEST(Throttle, WaitsForTheDestinationsAgent) {

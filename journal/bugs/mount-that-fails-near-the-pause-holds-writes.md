@@ -1,0 +1,13 @@
+# A mount that fails near the pause holds the VM's writes
+
+**How it shows.** [The review of claims](../reviews/claims.md) left it open. If a destination's mount fails within 2 s of the pause, a simulated VM runs there and confirms no write until the mount is mended.
+It says why, and nothing is lost. A real guest's disks are on that mount, so it could not write in any case.
+
+**Cause.** The journal takes a VM's writes only from its recorded owner, and the destination records itself only once it has claimed alone.
+
+**Tried.** We let it record itself as soon as the storage had failed or been silent for 5 s. In the simulator, 7,041 migrations then broke no other promise, but only with the checks of claims switched off.
+It gives up the rule that the storage hears of each step before the store does. The claim would still name the source, so after a rollback that host's old copy could resume though the VM had confirmed writes elsewhere. It was not kept.
+
+**Left to try.** The source, whose mount may be sound, could write the destination's claim for it. That needs a new frame, and a new Spin model.
+
+**Test.** `ClaimedHandover.AVmThatArrivesAsItsMountFailsConfirmsWrites`, which is expected to fail.
