@@ -23,7 +23,8 @@ def main():
         c.restore("backup")
         c.start("host-2")
         c.await_host(other, "UP")
-        c.await_vm("db", "RUNNING")
+        # An agent that is honest suspends the copy once it has read the claim.
+        assert wait(lambda: c.vm_state("db") in ("RUNNING", "STARTING"), 60), "the record did not follow the copy"
         if CONTROL:
             c.start(real)
             c.await_host(real, "UP")
