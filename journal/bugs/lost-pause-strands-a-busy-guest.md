@@ -30,7 +30,16 @@ The last would guard the budget with an estimate that lags. The tenant's standin
 **The seed that still failed,** 54, passed in 0.2.0. Its guest is throttled for all the 800 ms that it may be, mostly while its pause fits and it waits for its turn. A pause of 91 ms is then undone, and the 109 ms that are left
 are too few for another. Beginning no optional round while a throttled guest waits for its turn mends that seed. But 2 of 16,000 seeds fail with that change and 2 without, so it only moves the luck, and was not kept.
 
-**Fix.** A whole budget is now kept from throttling for an undone pause, not a third of one. With the default settings that would cut throttling from 600 to 400 ms, and strand every guest that needs the
-difference. So the reserve grows only up to two fifths of the allowance, which is two whole budgets up to 200 ms. With a larger budget, a guest that has had all its throttling and then loses a long pause can still be refused.
+**A whole budget for an undone pause,** kept from throttling in place of a third of one, was expected to end this kind. It does not:
 
-**Tests.** `Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause`, with the seeds 1 to 60 that it first had, and `AtMostOneSuchGuestInThreeHundredIsRefused`.
+| Kept for an undone pause | Moves of 6 s or more, in seeds 1 to 12,000 | In 1 to 28,000 |
+| --- | --- | --- |
+| **A third of a budget (kept)** | 2 | 8 |
+| A whole one | 6 | Not run |
+| A whole one, until a pause has been lost | 2 | 8 |
+
+In the four seeds that we traced, a pause overruns, and the next attempt must throttle the guest all over again. Less throttling only makes that worse.
+Seed 54 passes in every row, so by luck: other changes have moved its timing. What is left to try is to keep the attempt, and its throttle, through a pause that overruns after stop-copy.
+
+**Tests.** `Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause` must pass with seeds 1 to 60. `EverySuchGuestMoves` goes on to further seeds, and is expected to fail.
+`AtMostOneSuchGuestInThreeHundredIsRefused` keeps the bug from growing.

@@ -25,11 +25,8 @@ struct Limits {
   // The operator allows throttling, but the guest has lost too much for any more. `max_throttle_percent` is then 0.
   bool throttle_is_spent = false;
 
-  // The rest is kept for two whole pauses, since the first may be undone. Where that would be more than two fifths of
-  // the allowance, as with the default settings, the second gets less, down to a third of a budget.
-  Duration allowance_for_throttling() const {
-    return allowance - std::clamp(allowance / 5 * 2, pause_budget + pause_budget / 3, 2 * pause_budget);
-  }
+  // The rest is kept for a whole pause, and a little for pauses that are undone.
+  Duration allowance_for_throttling() const { return allowance - pause_budget - pause_budget / 3; }
 
   // Less than this is not worth a command.
   static constexpr Duration kLeastThrottling = 1ms;

@@ -1,4 +1,5 @@
 // An easy VM must soon move, whatever other VMs, tenants and caps do to its link.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulator/scenarios/stage.h"
@@ -352,6 +353,15 @@ TEST(Starvation, ABusyGuestMovesAtOnceWhereThereIsNoQueue) {
 
 TEST(Starvation, ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause) {
   for (int seed = 1; seed <= 60; ++seed) EXPECT_LT(move_a_busy_guest(/*queue_on_the_way_back=*/true, seed), 6s) << seed;
+}
+
+// Expected to fail: about one such move in 3,500 is late or refused, which is among the README's known issues.
+TEST(Starvation, EverySuchGuestMoves) {
+  if (BATON_SANITIZED) GTEST_SKIP() << "so many moves would take minutes";
+  Duration beside_a_queue{};
+  for (int seed = 61; seed <= 30'000 && beside_a_queue < 6s; ++seed)
+    beside_a_queue = move_a_busy_guest(/*queue_on_the_way_back=*/true, seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_a_queue, 6s), "beside_a_queue");
 }
 
 TEST(Starvation, AtMostOneSuchGuestInThreeHundredIsRefused) {
