@@ -8,4 +8,4 @@
 **Tried.** To lift it at a silence mends an outage in the first part of a throttle. To give the lost time back would break the promise that a guest loses at most a second. The failure now says
 that throttling was lost to a silence, and that another migration may succeed. Its reason stays `stalled`, since a real livelock that meets a short silence looks the same.
 
-**Test.** The script of this name, which is open.
+**Tests.** The script of this name and `Throttle.ASilenceLateInItCostsOnlyTime`, which are expected to fail.

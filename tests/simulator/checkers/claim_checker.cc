@@ -28,6 +28,15 @@ void ClaimChecker::on_run(const Place& place, const model::Snapshot& /*state*/, 
   }
 }
 
+void ClaimChecker::on_stop(const Place& place, const model::Snapshot& /*state*/, AttemptNumber attempt) {
+  if (attempt.value != 0) return;
+  const claims::Claim newest = claim(place.vm, newest_number(place.vm));
+  const bool named = std::ranges::count(newest.holders(), place.host.value, &claims::Holder::host) > 0;
+  if (!named && !newest.holders().empty()) return;
+  world_.log.violate("claims", "{} suspended {}, though no other host has taken its claim", place.host.value,
+                     place.vm.value);
+}
+
 // A recovery would have to wait for the former source.
 void ClaimChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
   const bool moved = before.has_attempt() && after.has_ending() && !after.ending().has_failure();

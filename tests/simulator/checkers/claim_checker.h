@@ -13,6 +13,7 @@ class ClaimChecker : public Witness {
 
  private:
   void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;
+  void on_stop(const Place& place, const model::Snapshot& state, AttemptNumber attempt) override;
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
   void on_claim_refused(const Place& place) override;
   void on_disks_swapped() override { records_lost_ = true; }

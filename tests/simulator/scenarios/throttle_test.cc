@@ -1,5 +1,6 @@
 // A guest is throttled only while that can lead to a pause, so a passing fault does not use up its allowance.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/simulator/scenarios/stage.h"
 #include "tests/support/text_format.h"
@@ -85,6 +86,34 @@ TEST(Throttle, AnOutageUntilHalfTimeIsNotTakenForAStorm) {
   stage.run_until_migrations_finish(20s);
   stage.expect_completed(1);
   EXPECT_EQ(world.records.migrations.begin()->second.tally().guest_lost_us(), 0);
+}
+
+// The guest needs over half of the throttling that it may have.
+v1::Migration move_a_writer(Duration silence) {
+  Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
+  scenario.fleet.hosts.resize(2, {.link = Rate{25e6}});
+  scenario.settings.set_deadline_ms(30'000);
+  scenario.add_vm(host_name(0), {}).spec =
+      parse<v1::VmSpec>("memory_bytes: 16777216 behaviour { hot_fraction: 0.55 dirty_bytes_per_s: 1.5e8 }");
+  Stage stage(scenario, /*seed=*/1);
+  World& world = stage.world;
+  stage.people.migrate(vm_name(0), host_name(1));
+  EXPECT_TRUE(world.run_until([&] { return world.hosts[0].vms().find(vm_name(0))->throttle_percent() > 0; }, 20s));
+  world.run_for(200ms);
+  world.hosts[1].agent_executor().hold();
+  world.run_for(silence);
+  world.hosts[1].agent_executor().release();
+  stage.run_until_migrations_finish(40s);
+  EXPECT_EQ(world.log.violation(), std::nullopt);
+  return world.records.migrations.begin()->second;
+}
+
+TEST(Throttle, ASilenceLateInItCostsOnlyTime) {
+  EXPECT_EQ(move_a_writer(0s).state(), v1::Migration::COMPLETED);
+  const v1::Migration interrupted = move_a_writer(1s);
+  EXPECT_THAT(interrupted.failure().detail(), testing::HasSubstr("another migration may succeed"));
+  // Expected to fail: the bug is open, and among the README's known issues.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(interrupted.state(), v1::Migration::COMPLETED), "interrupted");
 }
 
 }  // namespace
