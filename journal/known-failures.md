@@ -20,7 +20,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A lone host without controllers and storage is cut | Fixed while it answers peers; otherwise impossible | [Dialling it](bugs/host-without-controllers-and-storage-is-cut.md) |
 | A mount that fails near the pause holds writes | Open | `ClaimedHandover.AVmThatArrivesAsItsMountFails…` |
 | Failing migrations do not halt a rollout | Fixed | `RolloutTest.ItHaltsOnceMigrationsKeepFailing…` |
-| A lost pause strands a busy guest | Fixed for budgets up to 200 ms | [The reserve](bugs/lost-pause-strands-a-busy-guest.md) |
+| A lost pause strands a busy guest | Open; several fixes failed | [The attempts](bugs/lost-pause-strands-a-busy-guest.md) |
 | Over 0.1% of convergent migrations are aborted | Open; not measured again | `tests/study` |
 | Short queues undo pauses; 256 device processes | Open | Three scripts, which show it only now and then |
 | An easy VM starves beside short pauses, or under a cap | Fixed | [Caps](bugs/racks-cap-holds-up-an-easy-vm.md) |
