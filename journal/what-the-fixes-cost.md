@@ -151,3 +151,17 @@ Last, `drain-2000.toml` at 2 ms again, on a4cd03a, in turn with 0e7fac4. All six
 In a store of three with 6.4 million keys, a member that was killed served again only after 10 minutes, in one run. The comparison of its
 keys with another member's was quadratic, and has been [fixed](bugs/large-store-rejoins-slowly.md). After a power cut the first write took 70 s, and writes then took about a second each
 ([the review](reviews/store-counts-and-foreign-values.md)).
+
+## The fixes since 0.2.0
+
+`drain-2000.toml` at 2 ms, in turn, on a virtual machine whose cores were being taken away. All runs kept every promise. The warm-ups took 2.57 and 2.59 times the floor.
+
+| | 0ce8a3db | 6ca789c9 |
+| --- | --- | --- |
+| Drain over floor | 1.42, 1.93, 1.78 | **1.94, 2.46, 2.41** |
+| Pause p99, ms | 60, 94, 91 | 61, 81, 79 |
+| Migration p50, s | 36, 53, 46 | 38, 47, 43 |
+| The cores' wait for their host, s | 202, 463, 345 | 231, 561, 450 |
+
+So on a starved machine the last migrations take about 20 s longer. That has not been traced. One suspect is [the fix for small tenants](bugs/a-host-with-small-tenants-crowds-the-rest.md),
+which could take noise for tenants. On another machine 6ca789c9 took 1.40 and 1.32, and 1e3d76cd 1.30. The first of those runs lost 68 attempts to undone pauses, also untraced.
