@@ -1,6 +1,7 @@
 // What a host does, and tells the store, while the shared storage hangs or another host holds the claim.
 #include <gtest/gtest-spi.h>
 
+#include "migration/ownership/record.h"
 #include "storage/journal_marks.h"
 #include "tests/migration/script.h"
 
@@ -124,6 +125,46 @@ TEST(ClaimedHandover, ARefusalReachesTheStorageBeforeTheStore) {
   host.attempt_is("ASKED");
   EXPECT_THAT(host.vm_exits(), IsEmpty());
   EXPECT_THAT(storage_returns(host), ElementsAre("store REFUSE"));
+}
+
+TEST(ClaimedHandover, ARefusalPutsAnEndThatTheStorageWillNotTakeInTheRecord) {
+  Script host{"b"};
+  reach_prepared(host);
+  host.attempt_is("ASKED");
+  host.vm_exits();
+  ASSERT_THAT(host.wait(5s), ElementsAre("store REFUSE"));
+  cluster::VmRecord record = host.custody().record();
+  ASSERT_TRUE(apply_change(record, HostName{"b"}, host.facts().run, host.change()));
+  storage_returns(host);
+  const uint64_t token = record.leftovers().rbegin()->unwritten_end().token();
+  EXPECT_TRUE(host.files().contains("vms/vm/ended-b-" + std::to_string(token)));
+}
+
+TEST(ClaimedHandover, ANewProcessIsToldItsFirstToken) {
+  Script source{"a"};
+  source.record_is("owner: 'a' epoch: 5");
+  source.recovered(5);
+  const uint64_t token = source.command().start().identity().first_token();
+  EXPECT_THAT(source.files()["vms/vm/1"], HasSubstr("first_token: " + std::to_string(token)));
+
+  Script destination{"b"};
+  destination.attempt_is("OPEN");
+  const uint64_t told = destination.command().receive().identity().first_token();
+  destination.link_up();
+  destination.vm("receiving {}");
+  EXPECT_NE(told, 0);
+  EXPECT_EQ(destination.frame().accept().claim_token(), told);
+}
+
+TEST(ClaimedHandover, APausedCopyResumesOnlyIfTheClaimHasItsFirstToken) {
+  for (const std::string token : {"6", "7"}) {
+    Script host{"a", /*adopted=*/true};
+    host.files()["vms/vm/1"] = "holders { host: 'a' run: 1 registration: 1 token: 6 first_token: 6 epoch: 5 }";
+    host.vm("found { epoch: 5 gave_up_to: 3 identity { first_token: " + token + " } }");
+    host.record_is("owner: 'a' epoch: 5");
+    host.wait(1s);
+    EXPECT_EQ(host.command().has_reinstate(), token == "6");
+  }
 }
 
 TEST(ClaimedHandover, ACopyWhoseDestinationClaimedAloneAndDiedIsDroppedAndTheVmRecovers) {

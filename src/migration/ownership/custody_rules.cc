@@ -159,6 +159,7 @@ Custody::Wish Custody::receive(Actions& actions) {
   vm::Receive& receive = *actions.to_vm(destination_->attempt()).mutable_receive();
   *receive.mutable_spec() = record().spec();
   *receive.mutable_identity() = identity();
+  receive.mutable_identity()->set_first_token(claim_.first_token());
   receive.set_epoch(record().epoch() + 1);
   return std::nullopt;
 }
