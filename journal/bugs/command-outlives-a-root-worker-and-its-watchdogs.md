@@ -1,13 +1,14 @@
-# A command outlives a root worker that is killed with both of its watchdogs
+# A command outlived a root worker that was killed with both of its watchdogs
 
-**Open.** Found by reading the fix for `command-of-another-user-outlives-its-worker`.
+**How it showed.** All three processes got SIGKILL. What the command had started lived on, and the host went to another worker at the end of the lease.
+Found by reading the fix for `command-of-another-user-outlives-its-worker`.
 
-**How it shows.** All three processes get SIGKILL. What the command has started lives on, and the host goes to another worker at the end of the lease.
+**Cause.** A worker that may kill any process counted on its watchdogs, and did not mark its lease.
 
-**Cause.** A worker that may kill any process counts on its watchdogs, and does not mark its lease.
+**Fix.** Every `--exec` marks its lease, so its host is held until a watchdog or an operator says that the command has ended. The kernel could end the command
+with its watchdog instead, but a pid namespace hides the machine's other processes from it, and tracing it keeps debuggers and sanitizers from working in it.
 
-**What was weighed.** To mark every lease would end this, and is a change of one line. But no controller can tell this case from the death of the worker's
-machine, so every such death would then need an operator, where the manual promises that the host goes to another worker. A pid namespace would end the command
-with its watchdog, but hides the machine's other processes from it.
+**Test.** The script of this name.
 
-**Test.** The script of this name, which is expected to show the bug.
+**Cost.** No controller can tell this case from the death of the worker's machine or container. That now needs `baton rollout release --force` for a root worker
+too, as it did for any other. Each host takes two more calls.
