@@ -87,6 +87,22 @@ TEST_F(RealGuest, AFlippedBitNeverPassesForTheSourcesState) {
   EXPECT_NE(mover.finish(stopped).digest(), stopped.seal().digest());
 }
 
+TEST_F(RealGuest, AStreamThatQemuRejectsCountsAsCorrupt) {
+  source.start(spec);
+  Mover mover = retry(1);
+  mover.corrupt_next_chunk(0);
+  while (mover.status(0).offset() == 0) mover.copy_devices();
+  const Event event = destination.await(Event::kFailed);
+  EXPECT_TRUE(event.corrupt()) << event.failed();
+}
+
+TEST_F(RealGuest, AnArrivingQemuThatIsKilledDoesNotCountAsCorrupt) {
+  begin().copy_devices();
+  ::kill(destination.qemus_pid(), SIGTERM);
+  const Event event = destination.await(Event::kFailed);
+  EXPECT_FALSE(event.corrupt()) << event.failed();
+}
+
 TEST_F(RealGuest, QemuDiesWithItsWatchdogEvenWithNoAgent) {
   source.start(spec);
   const pid_t watchdog = source.pid();

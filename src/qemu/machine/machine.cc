@@ -10,6 +10,7 @@
 #include "base/scheduling.h"
 #include "base/system_error.h"
 #include "hypervisor/backends.h"
+#include "hypervisor/handover/failure.h"
 #include "qemu/machine/command_line.h"
 
 namespace baton::qemu {
@@ -139,6 +140,9 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
     console_.flush();
     const std::string how = process_.describe_exit();
     if (powered_off_) throw PoweredOff{};
+    // QEMU checks the form of its stream as it loads it, long before the digests are compared.
+    if (how.find("load of migration failed") != std::string::npos)
+      throw handover::CorruptState("QEMU rejected the state that it was sent (" + how + ")");
     throw std::runtime_error(how);
   }
   throttle_.on_wake(running());
