@@ -16,13 +16,17 @@ namespace {
 constexpr Duration kRestBetweenFlushes = 100ms;
 constexpr Duration kOverdueAfter = 500ms;
 
-Duration flush(const ImageFile& disk) {
+Duration flush(const ImageFile& disk, FlushPort* port) {
   if (!disk.is_written()) return {};
   const Descriptor file{::open(disk.lasting_path().c_str(), O_RDONLY | O_CLOEXEC)};
   const Time began = Time::clock::now();
   ::fdatasync(file.get());
-  // QEMU flushes a qcow2 image's reference counts before it writes the tables that rest on them.
-  return (Time::clock::now() - began) * (disk.is_qcow2() ? 2 : 1);
+  const Time synced = Time::clock::now();
+  if (!port) return synced - began;
+  port->flush();
+  // QEMU syncs a qcow2 image twice: its reference counts, and then the tables that rest on them. And the pause may have
+  // to wait for one of these flushes before its own.
+  return 2 * std::max(synced - began, Time::clock::now() - synced);
 }
 
 }  // namespace
@@ -39,19 +43,21 @@ struct FlushAhead::Shared {
       std::unique_lock lock(mutex);
       times->began = Time::clock::now();
       lock.unlock();
-      const Duration cost = flush(image);
+      const Duration cost = flush(image, ports[times - disks.begin()].get());
       lock.lock();
       *times++ = {.last = cost};
     }
   }
 
+  std::vector<std::shared_ptr<FlushPort>> ports;
   std::mutex mutex;
   std::vector<FlushTimes> disks;
 };
 
-FlushAhead::FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images)
+FlushAhead::FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images, const Disks& disks)
     : shared_(std::make_shared<Shared>()) {
-  shared_->disks.resize(std::ranges::count_if(*images, &ImageFile::is_disk));
+  for (const Disks::Disk& disk : disks.all()) shared_->ports.push_back(disk.flush_port);
+  shared_->disks.resize(shared_->ports.size());
   if (shared_->disks.empty()) return;
   std::thread([wanted = std::weak_ptr(shared_), images] {
     set_haste(Haste::kNone);

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "qemu/machine/image_file.h"
+#include "qemu/machine/disks.h"
 
 namespace baton::qemu {
 
@@ -25,7 +25,7 @@ struct FlushTimes {
 class FlushAhead {
  public:
   // Throws std::system_error.
-  explicit FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images);
+  FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images, const Disks& disks);
 
   // The sum for those of the guest's disks.
   Duration expected(const std::vector<bool>& disks) const;

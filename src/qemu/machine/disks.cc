@@ -16,6 +16,30 @@ Disks::Disks(std::span<const ImageFile> images) {
   }
 }
 
+void Disks::open_flush_ports(Monitor& monitor, const hypervisor::RunFolder& folder) {
+  constexpr const char* kSocket = "flush.sock";
+  const auto keeps_tables = [](const Disk& disk) {
+    return disk.options.at("driver") == "qcow2" && !disk.options.at("read-only").get<bool>();
+  };
+  if (std::ranges::none_of(disks_, keeps_tables)) return;
+  const Descriptor listener = folder.listen(kSocket);
+  monitor.post({.name = "getfd", .arguments = {{"fdname", "flush"}}, .descriptor = listener.get()});
+  // A port negotiates only when it is first used.
+  monitor.post({.name = "nbd-server-start",
+                .arguments = {{"addr", {{"type", "fd"}, {"data", {{"str", "flush"}}}}}, {"handshake-max-seconds", 0}}});
+  for (Disk& disk : disks_) {
+    if (!keeps_tables(disk)) continue;
+    disk.flush_port = std::make_shared<FlushPort>(folder.connect(kSocket), disk.device);
+    monitor.post({.name = "block-export-add",
+                  .arguments = {{"type", "nbd"},
+                                {"id", disk.device},
+                                {"name", disk.device},
+                                {"node-name", disk.node()},
+                                {"allow-inactive", true}}});
+  }
+  std::filesystem::remove(folder.path() / kSocket);
+}
+
 void Disks::check(Monitor& monitor, const Done& done) {
   const auto on_status = [this](const nlohmann::json& status) {
     migration_is_ending_ = status.at("status") == "finish-migrate";
@@ -81,6 +105,10 @@ void Disks::replace(Monitor& monitor, Disk& disk, const Done& done) {
          .on_return = on_attached,
          .on_error = std::bind_front(remove, next.node())});
   };
+  // An export would keep the old node from being removed. The disk has no flush port from now on.
+  monitor.post({.name = "block-export-del",
+                .arguments = {{"id", disk.device}, {"mode", "hard"}},
+                .on_error = [](const std::string&) {}});
   monitor.post({.name = "blockdev-add", .arguments = next.options, .on_return = on_opened, .on_error = done});
 }
 

@@ -6,6 +6,8 @@
 
 #include <span>
 
+#include "hypervisor/ipc/run_folder.h"
+#include "qemu/machine/flush_port.h"
 #include "qemu/machine/image_file.h"
 #include "qemu/machine/monitor.h"
 
@@ -19,6 +21,8 @@ class Disks {
     // The id of its virtio device, and QEMU's BlockdevOptions for its present node.
     std::string device;
     nlohmann::json options;
+    // Null unless it is a qcow2 image that the guest may write.
+    std::shared_ptr<FlushPort> flush_port;
     // The guest's requests as last counted; when a count last found writes, and whether one has found a flush since.
     uint64_t writes = 0;
     uint64_t flushes = 0;
@@ -29,6 +33,9 @@ class Disks {
   };
 
   explicit Disks(std::span<const ImageFile> images);
+
+  // Call it as QEMU starts: adding an export would hold up a guest whose storage is slow. Throws std::system_error.
+  void open_flush_ports(Monitor& monitor, const hypervisor::RunFolder& folder);
 
   const std::vector<Disk>& all() const { return disks_; }
   // An activation may have failed. After a migration that is called off QEMU tries one by itself, and reports nothing.

@@ -101,6 +101,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
   };
   monitor_.post({.name = "migrate-set-capabilities", .arguments = capabilities()});
   monitor_.post({.name = "migrate-set-parameters", .arguments = parameters()});
+  disks_.open_flush_ports(monitor_, hypervisor::RunFolder(arguments.run_dir / arguments.vm.value));
   if (incoming) set_links(/*up=*/false);
   monitor_.post({.name = "query-cpus-fast", .on_return = on_vcpus});
 }
