@@ -7,9 +7,9 @@
 #include <span>
 
 #include "hypervisor/ipc/run_folder.h"
-#include "qemu/machine/flush_port.h"
 #include "qemu/machine/image_file.h"
 #include "qemu/machine/monitor.h"
+#include "qemu/process/flush_port.h"
 
 namespace baton::qemu {
 

@@ -1,5 +1,5 @@
 // As little of the NBD protocol as a flush needs. Every answer has a fixed size, and none matters.
-#include "qemu/machine/flush_port.h"
+#include "qemu/process/flush_port.h"
 
 #include <fcntl.h>
 #include <sys/socket.h>
