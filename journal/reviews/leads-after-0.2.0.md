@@ -11,14 +11,11 @@ The recorder is `tools/recorder` of commit f8053286, and is not part of the proj
 
 ## Seen once
 
-- A link that was reset as the source's process was killed gave a false `protocol_error`.
-- `COMPLETED` was first shown with a pause of 0 in 4 of 15 moves of real guests.
-- Full storage under a destination was reported as "waiting for the store or its turn".
+- A link that was reset as the source's process was killed gave a false `protocol_error`. It did not recur in 150 moves with such a reset and kill, and reading the code found no cause.
 - Growing a store from one member to three left it down, asking for `--accept-data-loss`. The manual has no procedure for that.
 - 5 of 43 faulted handovers rebooted a guest whose source was unharmed. Each killed the destination 3 to 6 ms after the grant, which fits [the time between its claim and its run](../claiming-before-running.md). None was traced.
 - A guest that wrote after its mount had died was paused eight times.
 - Restoring one backup a second time logs `store_rolled_back`. After two renames in a row, the middle name keeps a phantom copy, and cannot be removed.
-- A guest that powered off with no agent gets an event at the fence which says that it is to start. It rightly stays off.
 - After a `chmod` of its kernel, the move of a guest of 0.2.0 costs one or two undone pauses.
 - A host's power was cut, and it was not fenced in the 5 s for which it was off.
 - A rollout's dry run leaves out a removed host that it was given by name.
@@ -27,7 +24,6 @@ The recorder is `tools/recorder` of commit f8053286, and is not part of the proj
 
 ## Suspected
 
-- A corrupted stream that QEMU itself rejects counts as `peer_lost`, and not as `checksum`.
 - Hosts send a VM's `trouble` and `started_from` only once, so a controller that was paused can miss them.
 - A late write of a journal's mark may replace a higher one.
 - A guest that powers off during its host's rename, or was created again and stopped since a backup, may boot. So may a recovered, stopped one on an agent of 0.2.0 that joins later.
