@@ -1,6 +1,13 @@
 // The words are the rollout, the host, the lease, the certificate's directory, and then each controller.
 #include "cli/end_of_work.h"
 
+#include <linux/capability.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+
 #include "cli/error.h"
 
 namespace baton::cli {
@@ -10,6 +17,14 @@ namespace {
 constexpr Duration kPatience = 1h;
 
 }  // namespace
+
+bool commands_may_be_unkillable() {
+  if (::prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) == 1) return false;
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = 0};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  return ::syscall(SYS_capget, &header, capabilities.data()) != 0 ||
+         (capabilities[0].effective & CAP_TO_MASK(CAP_KILL)) == 0;
+}
 
 std::vector<std::string> end_of_work_words(const Access& access, const v1::RenewRolloutLeaseRequest& lease) {
   std::vector<std::string> words{lease.rollout(), lease.host(), lease.lease(), access.certs};

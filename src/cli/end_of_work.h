@@ -8,6 +8,9 @@
 
 namespace baton::cli {
 
+// Whether a command of this process's could come to run as a user whose processes this one may not kill.
+bool commands_may_be_unkillable();
+
 // The arguments for say_that_work_has_ended(), which another process calls.
 std::vector<std::string> end_of_work_words(const Access& access, const v1::RenewRolloutLeaseRequest& lease);
 // It prints nothing. If no controller answers for long, the host waits for an operator, and the rollout says so.

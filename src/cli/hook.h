@@ -20,7 +20,7 @@ class Hook {
     std::string command;
     std::string rollout;
     std::string host;
-    // The watchdog calls say_that_work_has_ended() with these, whether or not the command ever ran.
+    // If there are any, the watchdog calls say_that_work_has_ended() with them, whether or not the command ever ran.
     std::vector<std::string> end_of_work_words;
   };
   struct Outcome {

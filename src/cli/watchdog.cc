@@ -137,7 +137,7 @@ std::vector<std::string> take_end_of_work_words(char** arguments) {
 
 // In a process of its own, so that neither the worker nor a reader of its output waits for a controller.
 void tell_controllers(const std::vector<std::string>& words) {
-  if (::fork() != 0) return;
+  if (words.empty() || ::fork() != 0) return;
   ::close(kWatchdogSocket);
   const Descriptor nowhere{::open("/dev/null", O_WRONLY | O_CLOEXEC)};
   for (const int output : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(nowhere.get(), output);

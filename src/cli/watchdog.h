@@ -3,8 +3,8 @@
 //   worker -- backstop -- watchdog -- /bin/sh -- ...
 //
 // Both are subreapers, so whatever the command starts stays below them, in any process group or session and however it
-// forks. Either ends all of that before it exits, and they go on if the worker is stopped or killed. The last
-// of the two then has the controllers told. Until then the host is held, even past the end of its lease.
+// forks. Either ends all of that before it exits, and they go on if the worker is stopped or killed. A
+// process that they may not kill can outlast the lease, so the last of the two then has the controllers told.
 #pragma once
 
 #include <string_view>
@@ -13,7 +13,7 @@
 
 namespace baton::cli {
 
-// They are this same program, started under this name with the shell's arguments after it, and then the words for
+// They are this same program, started under this name with the shell's arguments after it, and then any words for
 // say_that_work_has_ended().
 inline constexpr std::string_view kWatchdogName = "rollout-watchdog";
 inline constexpr size_t kShellArguments = 5;

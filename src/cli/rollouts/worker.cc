@@ -104,12 +104,14 @@ class Worker {
     return true;
   }
 
-  // Any command may outlast its lease, if it changes its user or its watchdogs are killed. So it starts only once a
-  // renewal has stored that. Its watchdog runs before that renewal is sent, so there is a process to take it back.
+  // A command that may outlast its lease starts only once a renewal has stored that. Its watchdog runs before that
+  // renewal is sent, so there is always a process to take it back.
   void start(Job job) {
-    job.hook = std::make_unique<Hook>(
-        Hook::Job{flags_.command, rollout_.name(), job.host, end_of_work_words(client_.access(), renewal_of(job))});
-    job.must_renew = true;
+    Hook::Job command{flags_.command, rollout_.name(), job.host};
+    if (may_outlast_lease_) command.end_of_work_words = end_of_work_words(client_.access(), renewal_of(job));
+    job.hook = std::make_unique<Hook>(command);
+    job.must_renew = may_outlast_lease_;
+    if (!job.must_renew) job.hook->extend(deadline_after(job.renewed_at));
     jobs_.push_back(std::move(job));
   }
 
@@ -144,7 +146,7 @@ class Worker {
     request.set_rollout(rollout_.name());
     request.set_host(job.host);
     request.set_lease(job.lease);
-    request.set_work(v1::WORK_MAY_OUTLAST_LEASE);
+    if (may_outlast_lease_) request.set_work(v1::WORK_MAY_OUTLAST_LEASE);
     return request;
   }
 
@@ -184,6 +186,7 @@ class Worker {
   Client& client_;
   const WorkerFlags& flags_;
   v1::Rollout rollout_;
+  const bool may_outlast_lease_ = commands_may_be_unkillable();
   std::list<Job> jobs_;
   std::string said_wait_;
   Time moving_at_ = Time::clock::now();
