@@ -1,6 +1,7 @@
 // A host's link, shared equally among its migrations' connections and its tenants' flows.
 #include "transport/scheduling/contention.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace baton::transport {
@@ -165,6 +166,18 @@ TEST_F(ContentionTest, TenantsThatCutTheirDemandByOverHalfHoldTheHostBackOnlyFor
     if (review >= 32) sum += own;
   }
   EXPECT_GT(sum / 16, 0.66);
+}
+
+// An open bug: see journal/bugs/tenants-who-cut-their-demand-hold-a-host-back.md.
+TEST_F(ContentionTest, TenantsThatCutTheirDemandBehindOthersQueueHoldTheHostBackOnlyForSeconds) {
+  send(0, 1);
+  double own = 0;
+  for (int review = 0; review < 48; ++review) {
+    own = lower({0.7}, limit_as_share()).bytes_per_s;
+    contention.on_queue(6ms);
+    send(own, 0.3);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(own, 0.6), "own");
 }
 
 TEST_F(ContentionTest, CrowdedTenantsAreNotForgottenBecauseTheQueueEmptiesEachTimeThatTheyBackOff) {
