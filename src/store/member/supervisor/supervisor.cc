@@ -197,6 +197,7 @@ void Supervisor::begin_waiting() {
   report.set_commit_index(summary.commit_index);
   report_ = report;
   reports_.set_keys(std::move(found.keys));
+  keys_have_whole_log_ = false;
   enter(Report::WAITING);
   check_disk_at_ = now();
   complain_at_ = now() + kComplainEvery;
@@ -206,6 +207,10 @@ void Supervisor::begin_waiting() {
 
 void Supervisor::wait() {
   const Survey survey = reports_.survey();
+  if (!keys_have_whole_log_ && !unreadable_ && compares_whole_log(*report_, survey)) {
+    keys_have_whole_log_ = true;
+    return reports_.set_keys(disk_.check(/*whole_log=*/true).keys);
+  }
   if (!report_->damaged() && is_contradicted(*report_, reports_.keys(), survey)) {
     log::error("this member's database is damaged: it has other keys than the other members' disks");
     report_->set_damaged(true);

@@ -100,6 +100,7 @@ class Supervisor {
   std::string disk_error_;
   // The report lacks what some file of the disk says.
   bool unreadable_ = false;
+  bool keys_have_whole_log_ = false;
   // A majority has served since its etcd started.
   bool settled_ = false;
   Time check_database_at_;
