@@ -370,6 +370,17 @@ TEST_F(ReplayTest, SectorsOfZerosThatRecordsFollowDoNotPassForTheLogsEnd) {
   }
 }
 
+TEST_F(ReplayTest, ZerosOverALoneMembersLastConfirmedWriteDoNotPassForATornOne) {
+  commit(create("wiped"));
+  cluster_.kill_all();
+  EXPECT_EQ(member::Disk{cluster_.disk(0)}.damage(), "");
+  const std::filesystem::path segment = cluster_.disk(0) / "live/member/wal/0000000000000000-0000000000000000.wal";
+  std::filesystem::resize_file(segment, 16384);
+  std::filesystem::resize_file(segment, security::read_file(segment).find("wiped"));
+  std::filesystem::resize_file(segment, 16384);
+  EXPECT_TRUE(member::Disk{cluster_.disk(0)}.check().log_is_cut);
+}
+
 TEST_F(ReplayTest, ALastRecordThatIsBadMayHaveBeenTornOnlyIfItFillsASector) {
   commit(create("small"));
   commit({.puts = {{"large", std::string(1500, 'v')}}});

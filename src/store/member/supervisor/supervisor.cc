@@ -364,6 +364,9 @@ void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
   open_to_clients_ = !disk_.expects_copy() && redundant_enough(peer_urls.size() + 1, members_.size());
   certify_etcd();
   std::vector<std::string> command = etcd_command(settings_, members_.self, disk_, peer_urls);
+  // No other disk has a lone member's writes, and a log whose end has been wiped looks like one that was torn. So each
+  // write reaches the database before it is confirmed, which then shows how long the log was.
+  if (members_.size() == 1) command.emplace_back("--backend-batch-limit=1");
   Revoked refused = revoked_;
   refused.insert(adopted_.begin(), adopted_.end());
   if (!refused.empty()) {
