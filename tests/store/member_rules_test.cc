@@ -409,6 +409,7 @@ TEST(MemberRules, ACopyIsNotBorneOutWhileALogHasEntriesOfItsSnapshotThatNoDiskHa
   const auto disk = [](uint64_t taken_in, uint64_t last_index) {
     Report other = with_keys(waiting("b", 4, last_index), 8, 80);
     other.mutable_keys()->set_newest_made_by(taken_in);
+    if (taken_in < last_index) other.mutable_keys()->set_next_write(taken_in + 1);
     return other;
   };
   const auto waits_beside = [&](const Survey& others) {
@@ -421,6 +422,11 @@ TEST(MemberRules, ACopyIsNotBorneOutWhileALogHasEntriesOfItsSnapshotThatNoDiskHa
   EXPECT_FALSE(waits_beside({disk(20, 25), waiting("c")}));
   EXPECT_FALSE(waits_beside({disk(18, 18), waiting("c")}));
   EXPECT_FALSE(lacks_witness(allowed(self), keys, {disk(19, 20), waiting("c")}));
+  for (const uint64_t next_write : {0, 21}) {
+    Report with_no_such_write = disk(19, 25);
+    with_no_such_write.mutable_keys()->set_next_write(next_write);
+    EXPECT_FALSE(waits_beside({with_no_such_write, waiting("c")}));
+  }
 }
 
 TEST(MemberRules, WholeLogsAreComparedOnlyInTheLatestTermAndBesideAnUncomparedCopy) {

@@ -202,6 +202,7 @@ TEST_F(ReplayTest, ADatabaseIsCurrentUpToTheNextEntryThatWouldWrite) {
   };
   const member::KeyDigests keys = keys_from(erasure);
   EXPECT_EQ(keys.current_through, next_write - 1);
+  EXPECT_EQ(keys.next_write, next_write);
   EXPECT_EQ(keys.last_erasure, keys.newest());
   EXPECT_EQ(keys.before_log, (member::Position{log.back().term(), erasure - 1}));
   EXPECT_EQ(keys_from(next_write).current_through, erasure);

@@ -200,8 +200,8 @@ bool has_same_keys(const Report& disk, const std::string& cluster_id, const KeyD
   return disk.cluster_id() == cluster_id && !disk.damaged() && copy.at(disk.keys().revision()) == disk.keys().hash();
 }
 
-// Whether a sound disk's log has entries that the copy was sent in a snapshot, and that no such disk's keys reflect.
-// The copy may lack their writes, though every disk agrees with it.
+// Whether a sound disk's log has writes that the copy was sent in a snapshot, and that no such disk's keys reflect.
+// The copy may lack them, though every disk agrees with it.
 bool has_unchecked_entries(const KeyDigests& copy, const std::string& cluster_id, const Survey& others) {
   if (!copy.before_log) return false;
   uint64_t logged = 0;
@@ -209,10 +209,10 @@ bool has_unchecked_entries(const KeyDigests& copy, const std::string& cluster_id
   for (const auto& other : others) {
     if (!other || other->cluster_id() != cluster_id || other->damaged() || other->uncompared()) continue;
     if (other->last_term() / kTermsPerFounding != copy.before_log->term / kTermsPerFounding) continue;
-    // It has no revision in common with the copy.
-    if (other->keys().newest_made_by() == 0) continue;
-    logged = std::max(logged, other->last_index());
-    checked = std::max({checked, other->keys().current_through(), other->keys().newest_made_by()});
+    const KeyDigest& digest = other->keys();
+    const bool has_more = digest.next_write() != 0 && digest.next_write() <= copy.before_log->index;
+    if (has_more) logged = std::max(logged, other->last_index());
+    checked = std::max({checked, digest.current_through(), digest.newest_made_by()});
   }
   return checked < std::min(logged, copy.before_log->index);
 }
