@@ -253,6 +253,22 @@ TEST_F(RolloutTest, AVmThatFitsNowhereBlocksItsHostUntilThereIsAPlace) {
   EXPECT_THAT(maintained, SizeIs(4));
 }
 
+TEST_F(RolloutTest, ARemovedHostIsRefusedByNameAndLeftOutOfItsRack) {
+  add_fleet(6, 1, 0);
+  host("h5").go_silent();
+  wait(10s);
+  call(&Api::remove_host, named("h5")).value();
+  const std::string rollout = "name: 'r' limits { max_hosts: 1 } ";
+  const std::string by_name = rollout + "selector { hosts: ['h0', 'h5'] } ";
+  for (const char* more : {"dry_run: true", ""}) {
+    const absl::Status status = call(&Api::start_rollout, by_name + more).status();
+    EXPECT_TRUE(absl::IsNotFound(status)) << status;
+    EXPECT_THAT(status.message(), HasSubstr("h5 has been removed"));
+  }
+  EXPECT_EQ(stored_under(keys::kRollout), 0);
+  EXPECT_EQ(call(&Api::start_rollout, rollout + "selector { racks: 'r0' } dry_run: true")->counts().pending(), 5);
+}
+
 TEST_F(RolloutTest, AHostWhoseVmFailsToMoveGivesUpItsPlaceUntilItIsResumed) {
   add_fleet(3, 1, 0);
   add_vm("stuck", "h0");
