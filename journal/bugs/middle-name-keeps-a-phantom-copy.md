@@ -1,0 +1,12 @@
+# After two renames, the middle name kept a phantom copy
+
+**How it showed.** A host was given a mistyped name, and was renamed again, or back, before its VM was adopted. The mistyped name listed an unrecorded copy for good,
+and could not be removed. An independent test of 0.2.0 saw it once.
+
+**Cause.** Only a name's agent took copies off its list, and that name had no agent any more.
+
+**Fix.** The planner empties the list of an unreachable host whose machine is up under another name (`Janitor::sweep_former_names`). A new name is up only once it has listed its own copies.
+This also mends the lists that 0.2.0 left. The machine is known by its run directory within one boot, or by its first network card. One that has no card, and rebooted
+between the two names, still needs a fence of the middle name.
+
+**Test.** `test_a_mistyped_name_keeps_no_copy_once_it_is_corrected`, in `tests/incidents/test_hosts_are_retired_and_renamed.py`.
