@@ -64,6 +64,14 @@ absl::string_view without_separators(absl::string_view text) {
   return text.substr(0, text.find_last_not_of(kSeparators) + 1);
 }
 
+// Only a '#' that stands by itself begins one, since a value may be "hall #2".
+absl::string_view before_comment(absl::string_view line) {
+  for (const absl::string_view word : absl::StrSplit(line, absl::ByAnyChar(kSeparators))) {
+    if (word == "#") return line.substr(0, static_cast<size_t>(word.data() - line.data()));
+  }
+  return line;
+}
+
 // How much of `rest`, which follows a label's '=', comes before the next label's key.
 size_t length_of_value(absl::string_view rest) {
   for (size_t equals = rest.find('='); equals != absl::string_view::npos; equals = rest.find('=', equals + 1)) {
@@ -77,7 +85,7 @@ std::vector<std::pair<std::string, std::string>> split_labels(const std::string&
   const auto refuse = [&] { throw CLI::ValidationError(flag, "'" + absl::CHexEscape(text) + "' is not KEY=VALUE"); };
   std::vector<std::pair<std::string, std::string>> labels;
   for (const absl::string_view line : absl::StrSplit(without_byte_order_mark(text), '\n')) {
-    absl::string_view rest = without_separators(line);
+    absl::string_view rest = without_separators(before_comment(line));
     while (!rest.empty() && rest.front() != '#') {
       const size_t equals = rest.find('=');
       const absl::string_view key = without_separators(rest.substr(0, equals));
