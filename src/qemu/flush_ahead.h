@@ -21,19 +21,21 @@ struct FlushTimes {
   Time began = kNever;
 };
 
-// The storage may hang, so a thread flushes, and is left behind once it is no longer wanted.
+// The storage may hang, so threads flush, and are left behind once they are no longer wanted.
 class FlushAhead {
  public:
   // Throws std::system_error.
   FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images, const Disks& disks);
 
-  // The sum for those of the guest's disks.
+  // The sum for the guest's disks, if it writes to those again.
   Duration expected(const std::vector<bool>& disks) const;
 
  private:
-  struct Shared;
+  struct Rounds;
 
-  const std::shared_ptr<Shared> shared_;
+  // QEMU's flushes show what is left to write. Those of the files show what one more write would cost.
+  std::shared_ptr<Rounds> by_qemu_;
+  std::shared_ptr<Rounds> of_files_;
 };
 
 }  // namespace baton::qemu

@@ -21,13 +21,11 @@ class Disks {
     // The id of its virtio device, and QEMU's BlockdevOptions for its present node.
     std::string device;
     nlohmann::json options;
-    // Null unless it is a qcow2 image that the guest may write.
+    // Null unless the guest may write it.
     std::shared_ptr<FlushPort> flush_port;
-    // The guest's requests as last counted; when a count last found writes, and whether one has found a flush since.
+    // The guest's writes as last counted, and when a count last found more.
     uint64_t writes = 0;
-    uint64_t flushes = 0;
     Time written_at = Time::min();
-    bool flushed = true;
 
     std::string node() const { return options.at("node-name"); }
   };
@@ -44,10 +42,9 @@ class Disks {
   // Ends the suspicion if every node has its driver. Otherwise it tries to replace one, and must be called again.
   void check(Monitor& monitor, const Done& done);
 
-  // QEMU flushes only a disk that was written after its last flush. It does not say which those are, so call this
-  // often.
+  // Call this often.
   void count_requests(Monitor& monitor);
-  // For each disk.
+  // For each disk: whether it may need another, however lately it was flushed.
   std::vector<bool> may_need_flush(Time now) const;
 
  private:

@@ -27,13 +27,14 @@ FlushPort::FlushPort(Descriptor connection, std::string export_name)
   ::fcntl(connection_.get(), F_SETFL, 0);
 }
 
-void FlushPort::flush() {
+bool FlushPort::flush() {
   const std::lock_guard lock(mutex_);
   if (!std::exchange(has_negotiated_, true)) {
     exchange(std::string(kChooseExport) + static_cast<char>(export_name_.size()) + export_name_,
              kGreetingSize + kExportInfoSize);
   }
   exchange({kFlush.data(), kFlush.size()}, kReplySize);
+  return static_cast<bool>(connection_);
 }
 
 void FlushPort::exchange(std::string_view request, size_t answer_size) {

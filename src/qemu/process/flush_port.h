@@ -1,7 +1,7 @@
-// Has QEMU flush a qcow2 disk while its guest runs. QEMU keeps changed tables in its own memory until then.
+// Has QEMU flush a disk while its guest runs. Only QEMU knows whether it needs that, and has its changed qcow2 tables.
 //
-// The monitor's flush would hold up the guest, and that of QEMU's NBD server does not. So each such disk is exported,
-// read-only, on a socket that loses its name once this process has connected to it.
+// The monitor's flush would hold up the guest, and that of QEMU's NBD server does not. So each writable disk is
+// exported, read-only, on a socket that loses its name once this process has connected to it.
 #pragma once
 
 #include <mutex>
@@ -15,8 +15,8 @@ class FlushPort {
  public:
   FlushPort(Descriptor connection, std::string export_name);
 
-  // It waits for the storage, and any thread may call it. Does nothing once QEMU has closed the connection.
-  void flush();
+  // It waits for the storage, and any thread may call it. False once QEMU has closed the connection.
+  bool flush();
 
  private:
   void exchange(std::string_view request, size_t answer_size);
