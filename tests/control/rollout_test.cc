@@ -253,6 +253,23 @@ TEST_F(RolloutTest, AVmThatFitsNowhereBlocksItsHostUntilThereIsAPlace) {
   EXPECT_THAT(maintained, SizeIs(4));
 }
 
+TEST_F(RolloutTest, ItsDryRunFindsWhatADrainsDoes) {
+  add_fleet(3, 1, 0);
+  add_vm("large", "h0", vm_spec(64_MiB));
+  // Only the source's own link would be fast enough.
+  call(&Api::set_host_bandwidth, "selector { hosts: 'h0' } bandwidth { capacity_bytes_per_s: 1000000000 }").value();
+  call(&Api::set_host_bandwidth, "selector { hosts: ['h1', 'h2'] } bandwidth { capacity_bytes_per_s: 2000000 }")
+      .value();
+  for (const auto& [deadline_ms, blocked] : {std::pair{10'000, 1}, {100'000, 0}}) {
+    const auto request =
+        fmt::format("selector {{ hosts: 'h0' }} settings {{ deadline_ms: {} }} dry_run: true ", deadline_ms);
+    EXPECT_EQ(call(&Api::start_drain, request).value().vms_blocked(), blocked);
+    const v1::Rollout rehearsed = call(&Api::start_rollout, request + "name: 'r' limits { max_hosts: 1 }").value();
+    ASSERT_THAT(rehearsed.hosts(), SizeIs(blocked));
+    for (const RolloutHost& each : rehearsed.hosts()) EXPECT_THAT(each.reason(), HasSubstr("fastest destination"));
+  }
+}
+
 TEST_F(RolloutTest, ARemovedHostIsRefusedByNameAndLeftOutOfItsRack) {
   add_fleet(6, 1, 0);
   host("h5").go_silent();
