@@ -17,11 +17,10 @@ The recorder is `tools/recorder` of commit f8053286, and is not part of the proj
 - Growing a store from one member to three left it down, asking for `--accept-data-loss`. The manual has no procedure for that.
 - 5 of 43 faulted handovers rebooted a guest whose source was unharmed. Each killed the destination 3 to 6 ms after the grant, which fits [the time between its claim and its run](../claiming-before-running.md). None was traced.
 - A guest that wrote after its mount had died was paused eight times.
-- Restoring one backup a second time logs `store_rolled_back`. After two renames in a row, the middle name keeps a phantom copy, and cannot be removed.
+- Restoring one backup a second time logs `store_rolled_back`.
 - A guest that powered off with no agent gets an event at the fence which says that it is to start. It rightly stays off.
 - After a `chmod` of its kernel, the move of a guest of 0.2.0 costs one or two undone pauses.
 - A host's power was cut, and it was not fenced in the 5 s for which it was off.
-- A rollout's dry run leaves out a removed host that it was given by name.
 - `DataDisk.ALostProcessDoesNotPassForAnEmptyDisk` fails about 4% of its repeats in one process under load, on 0ce8a3db too. It has not failed under CTest.
 - `RealGuest.MovesBackAndForth…` failed once under load, and then passed 431 times.
 
