@@ -9,4 +9,4 @@ and could not be removed. An independent test of 0.2.0 saw it once.
 This also mends the lists that 0.2.0 left. The machine is known by its run directory within one boot, or by its first network card. One that has no card, and rebooted
 between the two names, still needs a fence of the middle name.
 
-**Test.** `test_a_mistyped_name_keeps_no_copy_once_it_is_corrected`, in `tests/incidents/test_hosts_are_retired_and_renamed.py`.
+**Tests.** `undone-rename-leaves-phantom-copies`, and `test_a_mistyped_name_keeps_no_copy_once_it_is_corrected`, in `tests/incidents/test_hosts_are_retired_and_renamed.py`.

@@ -27,6 +27,8 @@ std::optional<v1::Failure> why_stuck(const Vm& vm, const Reports& reports) {
   if (const auto* obstacle = reports.claim_obstacle(vm)) return failure(v1::REASON_PEER_LOST, obstacle->why());
   if (const std::string warning = reports.warning_on(vm); warning.find(migration::kCannotMigrate) != std::string::npos)
     return failure(v1::REASON_DEVICE, warning);
+  if (const auto& starts = vm.record.start_failures(); !starts.empty() && !vm.record.deleting())
+    return failure(v1::REASON_NO_CAPACITY, migration::describe(*starts.rbegin()));
   const cluster::Attempt& attempt = vm.record.attempt();
   if (attempt.state() != cluster::Attempt::ASKED) return std::nullopt;
   return failure(v1::REASON_PEER_LOST,
