@@ -12,13 +12,10 @@ The recorder is `tools/recorder` of commit f8053286, and is not part of the proj
 ## Seen once
 
 - A link that was reset as the source's process was killed gave a false `protocol_error`. It did not recur in 150 moves with such a reset and kill, and reading the code found no cause.
-- Growing a store from one member to three left it down, asking for `--accept-data-loss`. The manual has no procedure for that.
 - 5 of 43 faulted handovers rebooted a guest whose source was unharmed. Each killed the destination 3 to 6 ms after the grant, which fits [the time between its claim and its run](../claiming-before-running.md). None was traced.
 - A guest that wrote after its mount had died was paused eight times.
-- Restoring one backup a second time logs `store_rolled_back`. After two renames in a row, the middle name keeps a phantom copy, and cannot be removed.
 - After a `chmod` of its kernel, the move of a guest of 0.2.0 costs one or two undone pauses.
 - A host's power was cut, and it was not fenced in the 5 s for which it was off.
-- A rollout's dry run leaves out a removed host that it was given by name.
 - `DataDisk.ALostProcessDoesNotPassForAnEmptyDisk` fails about 4% of its repeats in one process under load, on 0ce8a3db too. It has not failed under CTest.
 - `RealGuest.MovesBackAndForth…` failed once under load, and then passed 431 times.
 
