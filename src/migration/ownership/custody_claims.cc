@@ -13,10 +13,12 @@ Time Custody::advance_claim(Time now, Actions& actions) {
   claim_.set_reported_ends(record().leftovers());
   const Need need = claim_needed();
   const bool has_successor = need == Need::kShare || need == Need::kResume || need == Need::kResumeIfNeverRun;
+  const bool had_calls_left = claim_.has_calls_left();
   const Time due = claim_.advance(now, need, has_successor ? successor() : claims::Holder{});
   follow_claim(actions);
   const cluster::ClaimObstacle& obstacle = claim_.obstacle();
-  if (obstacle.why() == noted_obstacle_) return due;
+  // An end may turn out to need no call, and then no answer wakes what waits for it.
+  if (obstacle.why() == noted_obstacle_) return had_calls_left && !claim_.has_calls_left() ? now : due;
   noted_obstacle_ = obstacle.why();
   if (!obstacle.why().empty()) {
     actions.note(obstacle.has_claimed_by() ? "claim_refused" : "claim_delayed", obstacle.why());
