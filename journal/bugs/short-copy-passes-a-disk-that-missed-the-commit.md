@@ -5,11 +5,11 @@ The leader's disk lost it, sent the joiner its database, and was lost in a power
 
 **Cause.** Disks were compared only as far as each knew its log to be committed, and etcd notes that only with its next write.
 
-**Fix.** No copy is borne out while a sound disk's log has writes from before the copy's snapshot that no disk has taken in. Logs that end in one term are all parts of
+**Fix.** No copy is borne out while a waiting member's log has writes from before the copy's snapshot that no disk has taken in. Logs that end in one term are all parts of
 one leader's, so beside an uncompared copy, members of the latest term take in their whole logs. A sound copy then founds the store, and a short one is contradicted.
-A first version waited for any entry, even the one that adds the joiner, and `joiners-keep-each-other-from-serving` failed with it under load.
+A first version also waited for entries that write nothing, and for another joiner's old copy. `joiners-keep-each-other-from-serving` then failed now and then.
 
-**What is left.** The joiner's own old copy is not consulted after a power cut, and disks of an earlier founding cannot be compared. So a write that only those have can still be missed.
+**What is left.** The logs of joiners' old copies are not consulted, and disks of an earlier founding cannot be compared. So a write that only those have can still be missed.
 That takes a lost write, a power cut before the comparison and the loss of the sender's disk, all just after a founding. It has no test.
 
 **Test.** The script; `MemberRules.ACopyIsNotBorneOutWhile…` and `MemberRules.WholeLogsAreCompared…`.

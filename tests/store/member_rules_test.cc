@@ -422,6 +422,9 @@ TEST(MemberRules, ACopyIsNotBorneOutWhileALogHasEntriesOfItsSnapshotThatNoDiskHa
   EXPECT_FALSE(waits_beside({disk(20, 25), waiting("c")}));
   EXPECT_FALSE(waits_beside({disk(18, 18), waiting("c")}));
   EXPECT_FALSE(lacks_witness(allowed(self), keys, {disk(19, 20), waiting("c")}));
+  Report joiner = disk(19, 20);
+  joiner.set_state(Report::JOINING);
+  EXPECT_TRUE(is_borne_out(kJoining, {{{7, 70}}}, keys, {joiner, std::nullopt}));
   for (const uint64_t next_write : {0, 21}) {
     Report with_no_such_write = disk(19, 25);
     with_no_such_write.mutable_keys()->set_next_write(next_write);

@@ -211,7 +211,8 @@ bool has_unchecked_entries(const KeyDigests& copy, const std::string& cluster_id
     if (other->last_term() / kTermsPerFounding != copy.before_log->term / kTermsPerFounding) continue;
     const KeyDigest& digest = other->keys();
     const bool has_more = digest.next_write() != 0 && digest.next_write() <= copy.before_log->index;
-    if (has_more) logged = std::max(logged, other->last_index());
+    // A joiner's old copy takes in nothing more, so two joiners would hold each other back for good.
+    if (has_more && other->state() == Report::WAITING) logged = std::max(logged, other->last_index());
     checked = std::max({checked, digest.current_through(), digest.newest_made_by()});
   }
   return checked < std::min(logged, copy.before_log->index);
