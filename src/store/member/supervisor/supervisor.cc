@@ -226,9 +226,16 @@ void Supervisor::wait() {
     joins_beside_silence_ = std::ranges::any_of(survey, [](const auto& other) { return !other; });
     return join(members_.others[*through], *survey[*through]);
   }
-  // With no store to rejoin, it may be waiting for members that are started only once its own start has returned.
-  if (!any_has_leader(survey)) service::announce_ready();
+  if (!any_has_leader(survey)) announce_ready_without_a_store();
   complain(survey);
+}
+
+// It may be waiting for members that are started only once its own start has returned. But one whose certificate the
+// others turn down cannot tell whether they serve, and the next must not be restarted.
+void Supervisor::announce_ready_without_a_store() {
+  if (announced_ || reports_.is_refused() || !security::validity_problem(settings_.certificates).empty()) return;
+  announced_ = true;
+  service::announce_ready();
 }
 
 void Supervisor::store_term(uint64_t term) {
