@@ -26,4 +26,5 @@ Setting up taps is not counted, since nothing says beforehand who will hold the 
 **Cost.** Ten flushes a second during an attempt. On slow storage a guest that writes needs a longer budget.
 
 **At first** every writable disk counted, and an independent test found an idle guest with eight refused. Now a disk counts only if QEMU's counters show
-a write in the last 10 s, or one with no flush since. [The qcow2 tables that QEMU keeps](unflushed-qcow2-tables-overrun-a-pause.md) were counted only later.
+a write in the last 10 s, or one with no flush since. Still uncounted are the qcow2 tables that QEMU keeps for a guest that has not synced
+(`unflushed-qcow2-tables-overrun-a-pause`): its monitor's flush would hold up the guest too.

@@ -1,10 +1,10 @@
-# A stream that QEMU rejected counted as a lost peer
+# A stream that QEMU rejects counts as a lost peer (open)
 
-**How it showed.** An independent test of real guests suspected it. With a bit flipped in the stream's header, the attempt ended as `peer_lost`, and not as `checksum`.
+**How it shows.** An independent test of real guests suspected it. With a bit flipped in the stream's header, the attempt ends as `peer_lost`, and not as `checksum`. The guest runs on.
 
-**Cause.** QEMU exits at a malformed stream before the digests are compared, and any exit was a lost process.
+**Cause.** QEMU exits at a malformed stream before the digests are compared, and any exit is a lost process.
 
-**Fix.** An exit at which QEMU says that the load failed is reported as corrupt state, in QEMU's words. A sound stream that this QEMU cannot load is counted the same
-way. A QEMU that crashes with no such word is still a lost process.
+**The attempt.** Commit fb3b90ed called every failed load corrupt. An independent test gave the destination other firmware, and was told to check memory and network cards.
+That is the commoner case, so the change was undone. To tell the two apart, the hosts would have to compare digests of the part that had arrived.
 
-**Test.** `RealGuest.AStreamThatQemuRejectsCountsAsCorrupt`, and the one after it.
+**Tests.** `RealGuest.AStreamThatQemuRejectsCountsAsCorrupt` is expected to fail. `other-firmware-is-called-corruption` guards against the failed fix.

@@ -1,12 +1,10 @@
-# A write just after a sync was taken for flushed
+# A write just after a sync is taken for flushed (open)
 
-**How it showed.** A guest synced a raw disk, wrote to it again and rested. Its pause then took a slow flush that had not been predicted. Found by an independent test of the core.
+**How it shows.** A guest syncs a raw disk, writes to it again and rests. Its pause then takes a slow flush that was not predicted. Found by an independent test of the core.
 
-**Cause.** Baton sampled QEMU's counts of writes and flushes, which do not say which came last.
+**Cause.** Baton samples QEMU's counts of writes and flushes, which do not say which came last.
 
-**Fix.** It no longer guesses. [QEMU flushes ahead](unflushed-qcow2-tables-overrun-a-pause.md) every writable disk, raw ones too, and that time always counts. It is nil for a disk that needs no flush.
-The pause then still waited behind Baton's own flush of the file, which did not count. That is now made only while it counts, for a disk that was written lately.
+**The attempt.** Commit 89f74654 timed QEMU's own flush instead, and the script passed. [It was undone](unflushed-qcow2-tables-overrun-a-pause.md).
+To take the write for the later one would refuse, on slow storage, every idle guest whose last act was to write and sync.
 
-**Test.** The script of this name.
-
-**Cost.** A second thread during an attempt. A raw disk that is written all the time now counts for two flushes.
+**Test.** The script of this name, which is expected to fail.

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "qemu/machine/disks.h"
+#include "qemu/machine/image_file.h"
 
 namespace baton::qemu {
 
@@ -21,21 +21,19 @@ struct FlushTimes {
   Time began = kNever;
 };
 
-// The storage may hang, so threads flush, and are left behind once they are no longer wanted.
+// The storage may hang, so a thread flushes, and is left behind once it is no longer wanted.
 class FlushAhead {
  public:
   // Throws std::system_error.
-  FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images, const Disks& disks);
+  explicit FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images);
 
-  // The sum for the guest's disks, if it writes to those again.
+  // The sum for those of the guest's disks.
   Duration expected(const std::vector<bool>& disks) const;
 
  private:
-  struct Rounds;
+  struct Shared;
 
-  // QEMU's flushes show what is left to write. Those of the files show what one more write would cost.
-  std::shared_ptr<Rounds> by_qemu_;
-  std::shared_ptr<Rounds> of_files_;
+  const std::shared_ptr<Shared> shared_;
 };
 
 }  // namespace baton::qemu

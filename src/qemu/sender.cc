@@ -100,7 +100,7 @@ void Sender::start_streams() {
   dirty_ = DirtyEstimate(Bytes{machine_.spec().memory_bytes()} * 101 / 100 + 1_MiB);
   machine_.migrate("migrate", far_end);
   report();
-  flush_ahead_.emplace(machine_.images().files(), machine_.disks());
+  flush_ahead_.emplace(machine_.images().files());
 }
 
 void Sender::close() {

@@ -16,28 +16,6 @@ Disks::Disks(std::span<const ImageFile> images) {
   }
 }
 
-void Disks::open_flush_ports(Monitor& monitor, const hypervisor::RunFolder& folder) {
-  constexpr const char* kSocket = "flush.sock";
-  const auto is_writable = [](const Disk& disk) { return !disk.options.at("read-only").get<bool>(); };
-  if (std::ranges::none_of(disks_, is_writable)) return;
-  const Descriptor listener = folder.listen(kSocket);
-  monitor.post({.name = "getfd", .arguments = {{"fdname", "flush"}}, .descriptor = listener.get()});
-  // A port negotiates only when it is first used.
-  monitor.post({.name = "nbd-server-start",
-                .arguments = {{"addr", {{"type", "fd"}, {"data", {{"str", "flush"}}}}}, {"handshake-max-seconds", 0}}});
-  for (Disk& disk : disks_) {
-    if (!is_writable(disk)) continue;
-    disk.flush_port = std::make_shared<FlushPort>(folder.connect(kSocket), disk.device);
-    monitor.post({.name = "block-export-add",
-                  .arguments = {{"type", "nbd"},
-                                {"id", disk.device},
-                                {"name", disk.device},
-                                {"node-name", disk.node()},
-                                {"allow-inactive", true}}});
-  }
-  std::filesystem::remove(folder.path() / kSocket);
-}
-
 void Disks::check(Monitor& monitor, const Done& done) {
   const auto on_status = [this](const nlohmann::json& status) {
     migration_is_ending_ = status.at("status") == "finish-migrate";
@@ -63,7 +41,12 @@ void Disks::count_requests(Monitor& monitor) {
       const auto disk = std::ranges::find(disks_, device.value("node-name", ""), &Disk::node);
       if (disk == disks_.end()) continue;
       const uint64_t writes = device.at("stats").at("wr_operations");
-      if (std::exchange(disk->writes, writes) != writes) disk->written_at = Time::clock::now();
+      const uint64_t flushes = device.at("stats").at("flush_operations");
+      if (std::exchange(disk->writes, writes) != writes) {
+        disk->written_at = Time::clock::now();
+        disk->flushed = false;
+      }
+      disk->flushed |= std::exchange(disk->flushes, flushes) != flushes;
     }
   };
   if (!disks_.empty()) monitor.post({.name = "query-blockstats", .on_return = on_return});
@@ -74,7 +57,7 @@ std::vector<bool> Disks::may_need_flush(Time now) const {
   const Time lately = now - 10s;
   std::vector<bool> needs(disks_.size());
   std::transform(disks_.begin(), disks_.end(), needs.begin(),
-                 [lately](const Disk& disk) { return disk.written_at > lately; });
+                 [lately](const Disk& disk) { return !disk.flushed || disk.written_at > lately; });
   return needs;
 }
 
@@ -98,10 +81,6 @@ void Disks::replace(Monitor& monitor, Disk& disk, const Done& done) {
          .on_return = on_attached,
          .on_error = std::bind_front(remove, next.node())});
   };
-  // An export would keep the old node from being removed. The disk has no flush port from now on.
-  monitor.post({.name = "block-export-del",
-                .arguments = {{"id", disk.device}, {"mode", "hard"}},
-                .on_error = [](const std::string&) {}});
   monitor.post({.name = "blockdev-add", .arguments = next.options, .on_return = on_opened, .on_error = done});
 }
 

@@ -6,10 +6,8 @@
 
 #include <span>
 
-#include "hypervisor/ipc/run_folder.h"
 #include "qemu/machine/image_file.h"
 #include "qemu/machine/monitor.h"
-#include "qemu/process/flush_port.h"
 
 namespace baton::qemu {
 
@@ -21,19 +19,16 @@ class Disks {
     // The id of its virtio device, and QEMU's BlockdevOptions for its present node.
     std::string device;
     nlohmann::json options;
-    // Null unless the guest may write it.
-    std::shared_ptr<FlushPort> flush_port;
-    // The guest's writes as last counted, and when a count last found more.
+    // The guest's requests as last counted; when a count last found writes, and whether one has found a flush since.
     uint64_t writes = 0;
+    uint64_t flushes = 0;
     Time written_at = Time::min();
+    bool flushed = true;
 
     std::string node() const { return options.at("node-name"); }
   };
 
   explicit Disks(std::span<const ImageFile> images);
-
-  // Call it as QEMU starts: adding an export would hold up a guest whose storage is slow. Throws std::system_error.
-  void open_flush_ports(Monitor& monitor, const hypervisor::RunFolder& folder);
 
   const std::vector<Disk>& all() const { return disks_; }
   // An activation may have failed. After a migration that is called off QEMU tries one by itself, and reports nothing.
@@ -42,9 +37,10 @@ class Disks {
   // Ends the suspicion if every node has its driver. Otherwise it tries to replace one, and must be called again.
   void check(Monitor& monitor, const Done& done);
 
-  // Call this often.
+  // QEMU flushes only a disk that was written after its last flush. It does not say which those are, so call this
+  // often.
   void count_requests(Monitor& monitor);
-  // For each disk: whether it may need another, however lately it was flushed.
+  // For each disk.
   std::vector<bool> may_need_flush(Time now) const;
 
  private:

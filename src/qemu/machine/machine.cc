@@ -10,7 +10,6 @@
 #include "base/scheduling.h"
 #include "base/system_error.h"
 #include "hypervisor/backends.h"
-#include "hypervisor/handover/failure.h"
 #include "qemu/machine/command_line.h"
 
 namespace baton::qemu {
@@ -101,7 +100,6 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
   };
   monitor_.post({.name = "migrate-set-capabilities", .arguments = capabilities()});
   monitor_.post({.name = "migrate-set-parameters", .arguments = parameters()});
-  disks_.open_flush_ports(monitor_, hypervisor::RunFolder(arguments.run_dir / arguments.vm.value));
   if (incoming) set_links(/*up=*/false);
   monitor_.post({.name = "query-cpus-fast", .on_return = on_vcpus});
 }
@@ -141,9 +139,6 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
     console_.flush();
     const std::string how = process_.describe_exit();
     if (powered_off_) throw PoweredOff{};
-    // QEMU checks the form of its stream as it loads it, long before the digests are compared.
-    if (how.find("load of migration failed") != std::string::npos)
-      throw handover::CorruptState("QEMU rejected the state that it was sent (" + how + ")");
     throw std::runtime_error(how);
   }
   throttle_.on_wake(running());
