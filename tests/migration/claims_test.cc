@@ -119,6 +119,20 @@ TEST(ClaimedHandover, ADestinationRunsWithoutTheStorageButIsRecordedOnlyOnceItHa
   EXPECT_THAT(storage_returns(host), ElementsAre("store CLAIM"));
 }
 
+// An honest source shares its claim first. One that was taken over can send a copy of a VM that runs on host "c".
+TEST(ClaimedHandover, AnArrivalThatTheClaimDoesNotNameNeitherTakesItNorIsRecorded) {
+  Script host{"b"};
+  const storage::ScriptedHost c{host.files(), {.name = "c"}};
+  reach_prepared(host);
+  host.files()["vms/vm/1"] = "holders { host: 'c' run: 1 registration: 1 token: 7 epoch: 6 }";
+  host.peer("grant { step: 9 digest: 42 }");
+  host.vm("running { epoch: 6 arrived_by: 3 }");
+  EXPECT_THAT(storage_returns(host), ElementsAre("vm suspend"));
+  EXPECT_THAT(host.wait(2s), testing::Not(testing::Contains("store CLAIM")));
+  EXPECT_THAT(host.custody().claim_obstacle().why(), HasSubstr("host c holds the claim"));
+  EXPECT_FALSE(host.files().contains("vms/vm/2"));
+}
+
 TEST(ClaimedHandover, ARefusalReachesTheStorageBeforeTheStore) {
   Script host{"b"};
   reach_prepared(host);
