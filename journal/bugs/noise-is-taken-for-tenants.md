@@ -10,6 +10,11 @@ traffic that vanishes behind a queue counts as crowded out, so the host slowed d
 **Fix.** A rate is remembered only as far as it is proven: with all that is in flight taken off, and in two reviews in a row. The first review, which comes before
 the migrations have sent much, still counts alone.
 
+In the same drain no host was then held back in this way. Nor was any of 80 in a starved run of `drain-2000.toml`, with errors of up to 7 MB/s. On a quiet machine, in turn, that drain
+took 1.30, 1.40 and 1.26 times its floor, against 1.40, 1.24 and 1.33 on 0ce8a3db. In six runs each of the drain with tenants, they kept 0.58 to 0.67, against 0.63 to 0.67 before.
+
+**Left.** An error can still make a host offer a little room for a moment, as on 0ce8a3db. The one run that lost 68 attempts to undone pauses did not recur, and is not explained.
+
 **Cost.** Tenants who begin or grow during a drain are remembered a quarter of a second later, and a little too low.
 
 **Tests.** `ContentionTest.BytesThatWaitedInASocket…` and `NorIsABurstThatShowsInOnlyOneReview`. `TenantsThatBeginAfterTheMigrations…` guards the other side.
