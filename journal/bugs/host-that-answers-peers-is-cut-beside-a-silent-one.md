@@ -10,4 +10,7 @@ any host. With two silent hosts asked about in turn, no witness was asked twice 
 
 **Cost.** The beat of a host that is being dialled is read up to five times a second for each controller, where it was twice. No fence waits longer.
 
+**Left.** The cut does not itself wait for a failed dial. A host is dialled only while it holds up a VM, so one that begins to do so after its wait is over
+may be cut before a dial can answer. That is from reading the code, and has no test.
+
 **Test.** The script of this name.
