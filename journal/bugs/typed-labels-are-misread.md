@@ -4,7 +4,8 @@
 
 **Cause.** A comment was seen only where a key was expected. `--remove` takes a list, which spaces separate.
 
-**Fix.** A `#` that stands by itself ends the line; "hall #2" is still a value. `host label --set` refuses a key with a space.
+**Fix.** A `#` by itself after a label is refused; "hall #2" is still a value. A first version took it for a comment, and an independent test then had
+`--label 'hall=East # 2'` drain the other hall too. `host label --set` refuses a key with a space.
 An agent's `--label` and the API still take one, since to refuse it would keep an upgraded agent from starting. Only the API can remove those.
 
-**Test.** `typed-labels-are-misread`.
+**Tests.** `typed-labels-are-misread`, `comment-in-a-selector-widens-a-drain`.

@@ -64,12 +64,10 @@ absl::string_view without_separators(absl::string_view text) {
   return text.substr(0, text.find_last_not_of(kSeparators) + 1);
 }
 
-// Only a '#' that stands by itself begins one, since a value may be "hall #2".
-absl::string_view before_comment(absl::string_view line) {
-  for (const absl::string_view word : absl::StrSplit(line, absl::ByAnyChar(kSeparators))) {
-    if (word == "#") return line.substr(0, static_cast<size_t>(word.data() - line.data()));
-  }
-  return line;
+// After a label, a '#' by itself may begin a comment, or be part of a value such as "hall # 2".
+bool has_lone_hash(absl::string_view line) {
+  const std::vector<absl::string_view> words = absl::StrSplit(line, absl::ByAnyChar(kSeparators), absl::SkipEmpty());
+  return std::ranges::count(words, absl::string_view("#")) > 0 && words.front().front() != '#';
 }
 
 // How much of `rest`, which follows a label's '=', comes before the next label's key.
@@ -85,7 +83,12 @@ std::vector<std::pair<std::string, std::string>> split_labels(const std::string&
   const auto refuse = [&] { throw CLI::ValidationError(flag, "'" + absl::CHexEscape(text) + "' is not KEY=VALUE"); };
   std::vector<std::pair<std::string, std::string>> labels;
   for (const absl::string_view line : absl::StrSplit(without_byte_order_mark(text), '\n')) {
-    absl::string_view rest = without_separators(before_comment(line));
+    if (has_lone_hash(line)) {
+      throw CLI::ValidationError(flag, "the '#' in '" + absl::CHexEscape(line) +
+                                           "' could begin a comment or be part of a value; give a comment its own "
+                                           "line, and write a value like 'hall #2'");
+    }
+    absl::string_view rest = without_separators(line);
     while (!rest.empty() && rest.front() != '#') {
       const size_t equals = rest.find('=');
       const absl::string_view key = without_separators(rest.substr(0, equals));

@@ -134,6 +134,14 @@ const Vm* vm_not_yet_due(const Host& host, const Rollout& rollout, const Context
   return waiting.size() == with_windows.size() || have_a_minute_in_common(with_windows) ? waiting.front() : nullptr;
 }
 
+const Vm* vm_awaited_on(const Host& host, const Rollout& rollout, const Context& context) {
+  const auto wait = [&](const Vm* vm) -> Duration {
+    return vm->owner == &host ? wait_for_schedule(*vm, rollout, context) : 0s;
+  };
+  const auto first = std::ranges::min_element(host.vms, {}, wait);
+  return first != host.vms.end() && wait(*first) > 0s ? *first : nullptr;
+}
+
 std::set<uint64_t> ends_of_waits(const Host& host, const Rollout& rollout, const Context& context) {
   const v1::Overrides& overrides = rollout.stored().overrides();
   const uint64_t now_ms = context.clock.now_ms();
@@ -147,7 +155,12 @@ std::set<uint64_t> ends_of_waits(const Host& host, const Rollout& rollout, const
       since_latest = std::min(since_latest, time_due_since(*vm, rollout.selected_at(host), overrides, context));
     }
   }
-  if (rollout.hosts_out() == 0 && since_latest != Duration::max()) ends.insert(now_ms - to_ms(since_latest));
+  if (since_latest == Duration::max() || !rollout.hosts_in[v1::RolloutHost::READY].empty()) return ends;
+  const auto waits = [&](const std::string& name) {
+    return vm_awaited_on(context.fleet.hosts().at(name), rollout, context) != nullptr;
+  };
+  if (std::ranges::all_of(rollout.hosts_in[v1::RolloutHost::EMPTYING], waits))
+    ends.insert(now_ms - to_ms(since_latest));
   return ends;
 }
 

@@ -67,15 +67,6 @@ bool is_slow_to_answer(const RolloutStep& step, const ClusterClock& clock) {
   return step.record.awaits_agent() && clock.since(step.record.reported_at()) >= kTimeToAnswer;
 }
 
-// Null unless every VM that is left on the host waits for its notice or window. Then, the one that is due first.
-const Vm* vm_awaited_on(const Host& host, const Rollout& rollout, const Context& context) {
-  const auto wait = [&](const Vm* vm) -> Duration {
-    return vm->owner == &host ? wait_for_schedule(*vm, rollout, context) : 0s;
-  };
-  const auto first = std::ranges::min_element(host.vms, {}, wait);
-  return first != host.vms.end() && wait(*first) > 0s ? *first : nullptr;
-}
-
 struct NextWork {
   // The wait, if only notice and windows keep it from moving a VM or beginning a host.
   std::string tenants;
