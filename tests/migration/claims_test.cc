@@ -90,6 +90,34 @@ TEST(ClaimedHandover, AJournalsLatestMarkIsWrittenOnceTheStorageReturns) {
   EXPECT_THAT(host.files()["mark"], HasSubstr("length: 2"));
 }
 
+// The VM has moved on while its last host's mount failed.
+class LateMark : public testing::Test {
+ protected:
+  void SetUp() override {
+    host.storage().failing = true;
+    marks.set("mark", 1);
+    host.wait(1s);
+    host.files()["mark"] = "length: 2";
+    host.storage().failing = false;
+  }
+
+  Script host{"a"};
+  storage::JournalMarks marks{host.storage().registry().storage()};
+};
+
+TEST_F(LateMark, ThatIsTriedAgainLeavesAHigherOneStanding) {
+  marks.set("other", 3);
+  host.wait(1s);
+  EXPECT_EQ(host.files()["mark"], "length: 2");
+  EXPECT_THAT(host.files()["other"], HasSubstr("length: 3"));
+}
+
+// Expected to fail: the bug is open (journal/bugs/late-mark-replaces-a-higher-one.md).
+TEST_F(LateMark, ThatWasAlreadyOnItsWayLeavesAHigherOneStanding) {
+  host.storage().land_failed_calls();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(host.files()["mark"], "length: 2"), "length: 1");
+}
+
 TEST(ClaimedHandover, AnAdoptedVmWithNoClaimGetsOneBeforeItConfirmsAWrite) {
   Script host{"a", /*adopted=*/true};
   host.storage().hung = true;
