@@ -11,6 +11,7 @@
 | **The destination's refusal carries the end, and the host that needs it writes the file** | The word is still that of the process's own host. It is about one token, so no rollback makes it false |
 
 **Fix.** `Leftover.unwritten_end`. The rule of claims is unchanged. A paused source whose destination refuses with a failed mount now resumes too.
+A later agent of that host keeps the end in the record until it has reached the storage. An independent test found that it did not (`restarted-destination-erases-its-unwritten-end`).
 
 **What is left.** If the destination's agent also restarts before it has refused, it no longer knows the token, and the VM waits for that mount.
 So it does while the controller or either agent is of 0.2.0.

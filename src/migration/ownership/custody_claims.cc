@@ -128,8 +128,14 @@ bool Custody::awaits_claim(const Change& change) const {
     case Change::ARM:
     case Change::CLAIM:
       return !claim_.holds_alone();
+    case Change::RELEASE: {
+      // An earlier run's end may be only in the record. This run's registration takes its place.
+      const auto has_end = [this](const cluster::Leftover& each) {
+        return host_.name.is(each.host()) && each.has_unwritten_end();
+      };
+      return !claim_.settled() || (!claim_.registered() && std::ranges::any_of(record().leftovers(), has_end));
+    }
     case Change::CLOSE:
-    case Change::RELEASE:
     case Change::START_FAILED:
     case Change::POWERED_OFF:
       return !claim_.settled();
