@@ -12,7 +12,7 @@ from rig.cluster import finish
 from rig.qemu_guests import CONTROL, cluster_with_images
 from support.cluster import eventually
 from support.faulty_file import FSYNC, WRITE, FaultyFile
-from support.real_guests import Guest, give_test_points, held, qemu_img
+from support.real_guests import Guest, qemu_img
 
 
 class WriteBehind(FaultyFile):
