@@ -8,7 +8,7 @@ Each find of theirs has a test, and a file in [bugs/](../bugs/). These leads hav
 the store and the storage failed; only two real guests moved live in those. Four promises broke: two by a drain's counts, since fixed, and two by
 [a destination's failed mount](../bugs/destinations-failed-mount-keeps-a-vm-down.md). The record cannot judge most of the 239, among them those on adoption, renames, rollbacks, revocations and metrics.
 
-38 more runs of [the recorder](../../tools/recorder/README.md) on 0ac9812a, with 90 rules, also lost no write and ran no VM twice. 18 were clean. The rest showed three new bugs, known ones,
+38 more runs of `scripts/record` on 0ac9812a, with 90 rules, also lost no write and ran no VM twice. 18 were clean. The rest showed three new bugs, known ones,
 probable overload, or three new rules that were wrong and were corrected.
 
 ## Seen once
