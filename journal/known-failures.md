@@ -8,15 +8,15 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | **Double runs and lost data** | | |
 | A real guest reboots if its destination dies before the grant | Fixed; open between the claim and the run | [claiming-before-running](claiming-before-running.md) |
 | A VM on an agent of 0.1.0 has no claim | Impossible | That program leaves no evidence outside the record |
-| A copy whose claim is refused runs on | Fixed once its agent reads the claim | [It is paused](bugs/refused-copy-runs-on.md) |
+| A copy whose claim is refused runs on | Fixed once its agent reads the claim; otherwise impossible | [It is paused](bugs/refused-copy-runs-on.md), but [not with no agent](bugs/falsely-fenced-guest-writes-its-disk.md) |
 | A rollback revives a corrected adoption | Impossible | The correction is a change since the backup. Claims prevent the double run |
 | An unseen rollback starts an old journal | Fixed by a refusal, unless no write was marked | [Marks](bugs/unseen-rollback-starts-an-old-journal.md) |
-| With repeated epochs, a hidden paused copy resumes | Open; no fix tried | `ClaimantTest.AHiddenPausedCopy…`. The process would have to keep its token |
-| Zeros pass for the torn end of a lone member's log | Fixed if anything follows them; open, with no test, at the very end | [The log](bugs/store-of-one-cuts-its-log.md) |
-| The store's checks miss a bad erasure or a lost write | Open; no test, and no fix tried | [The store's rules](../src/store/member/README.md#what-the-checks-can-miss) |
+| With repeated epochs, a hidden paused copy resumes | Fixed for processes that began after the upgrade | [First tokens](bugs/hidden-paused-copy-resumes.md) |
+| Zeros pass for the torn end of a lone member's log | Fixed | [Within the log](bugs/store-of-one-cuts-its-log.md), and [at its end](bugs/zeros-end-a-lone-members-log.md) |
+| The store's checks miss a bad erasure or a lost write | Two ways fixed, and two open | [A short copy](bugs/short-copy-passes-a-disk-that-missed-the-commit.md), [an unchecked disk](bugs/paused-supervisors-disk-founds-without-a-write.md), [a lagging member](bugs/lagging-member-answers-from-a-bad-copy.md) |
 | Controllers of 0.1.0 displace a put; old damage gets a checksum | Impossible | Those are the old programs' writes, which have no checksum |
 | **A VM or host is ended or stranded** | | |
-| A sound host is cut in a slow reboot, or with its agent down | Fixed; open, with no test, after a crash | [what-cuts-power](what-cuts-power.md) |
+| A sound host is cut in a slow reboot, or with its agent down | Fixed; impossible after a crash | [It looks hung](bugs/slow-boot-after-a-crash-is-cut.md) |
 | A lone host without controllers and storage is cut | Fixed while it answers peers; otherwise impossible | [Dialling it](bugs/host-without-controllers-and-storage-is-cut.md) |
 | A mount that fails near the pause holds writes | Open | `ClaimedHandover.AVmThatArrivesAsItsMountFails…` |
 | Failing migrations do not halt a rollout | Fixed | `RolloutTest.ItHaltsOnceMigrationsKeepFailing…` |
@@ -33,37 +33,37 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A hung QEMU goes unnoticed | Fixed | [Pings](bugs/hung-vm-is-shown-as-running.md) |
 | **Hangs and outages** | | |
 | A store of three does not survive a loss and a restart | Impossible without risking a loss | The restarted disk may be old |
-| Hosts that keep attaching hide a dead one | Open; bounded at three minutes; no test | [power-fencing](power-fencing.md) |
+| Hosts that keep attaching hide a dead one | Open; bounded at three minutes; no fix built | [Crowds](bugs/attaching-hosts-hide-a-dead-one.md) |
 | A rollout at 40,000 hosts saturates the planner | Speed; not worked on | [rollouts](rollouts.md) |
 | Cordons by rack or label starve placements | Open; a fix was undone | [The attempt](bugs/rack-cordons-starve-placements.md) |
 | Hung storage calls need the agent restarted | Fixed | [A limit on each](bugs/hung-call-outlives-its-mount.md) |
 | `--exec` waits in silence; a lost lease holds its host | Fixed | [Workers](bugs/worker-waits-in-silence-for-an-unreachable-host.md) |
-| Tenants who cut their demand hold a drain back | Fixed; open, with no test, behind others' queue | [Tenants](bugs/tenants-who-cut-their-demand-hold-a-host-back.md) |
+| Tenants who cut their demand hold a drain back | Fixed; open behind others' queue | [Tenants](bugs/tenants-who-cut-their-demand-hold-a-host-back.md) |
 | A value put by hand counts as damage | Impossible | It has no checksum, like a damaged one |
 | Guests answer late after the store and a host restart | Open; no fix tried | [The founding](bugs/whole-store-and-host-restart-slowly.md) |
 | **Pauses** | | |
-| A real guest's flush overruns | Fixed for storage that is slow beforehand; otherwise open | [The prediction](bugs/real-guests-pause-is-mispredicted.md) |
-| QEMU sets up taps in the pause | Open; no test, and no fix tried | [qemu-process](qemu-process.md) |
+| A real guest's flush overruns | Fixed for storage that is slow beforehand; otherwise open | [The prediction](bugs/real-guests-pause-is-mispredicted.md), and [what is left](bugs/storage-that-turns-slow-overruns-a-pause.md) |
+| QEMU sets up taps in the pause | It costs an attempt, and no overrun showed | [Taps](bugs/qemu-sets-up-taps-in-the-pause.md) |
 | A stolen core overruns a pause | Impossible on a host that does not run | `stolen-core-overruns-a-pause` |
 | A dead host in the handover leaves the VM paused | Impossible | The destination may be running it |
 | **Security** | | |
-| An escaped guest gets all that the agent has | Fixed where the kernel has Landlock | [Confinement](bugs/qemu-has-all-the-agents-files.md) |
+| An escaped guest gets all that the agent has | Fixed where the kernel has Landlock; otherwise open | [Confinement](bugs/qemu-has-all-the-agents-files.md), and [what is left](bugs/qemu-is-unconfined-without-landlock.md) |
 | A host can forge claims and beats, and write any disk | Open; no fix tried | The storage would have to tell hosts apart |
 | A local account's locks keep an agent out, or delay it | Fixed; open, with no test, where it cannot see earlier processes | [Locks](bugs/local-user-keeps-a-changed-agent-out.md) |
 | After a restore, a revoked certificate gets in | Impossible | Every holder of the revocation is lost or away |
 | A host seizes a record in a restore, or lies about room | Open; no fix tried | [security.md](../docs/security.md#not-covered) |
-| A stolen member's certificate; the command line knows no revocation | Open; no fix tried | The same |
+| A stolen member's certificate; the command line knows no revocation | Open; no fix built | [The second has a test](bugs/command-line-knows-no-revocation.md) |
 | A device's password shows in a process's arguments | Fixed | [SNMP too](bugs/snmp-secrets-show-in-arguments.md) |
-| An operator can have credentials sent to any address | Open; no test, and no fix tried | Each credential would have to name its addresses |
-| Floods; refused calls are not audited; no encryption at rest; open metrics | Open; no test, and no fix tried | [security.md](../docs/security.md#not-covered) |
+| An operator can have credentials sent to any address | Open; no fix built | [Credentials](bugs/credentials-go-to-any-address.md) |
+| Floods; refused calls are not audited; no encryption at rest; open metrics | Refusals are logged. The rest is open, with no test and no fix tried | [Refusals](bugs/refused-calls-leave-no-trace.md) |
 | **Wrong answers** | | |
 | A VM lands on a cordoned host | Open; a fix was undone | [The attempt](bugs/late-attempt-lands-on-a-cordoned-host.md) |
 | Notice is short on a host that joins later | Fixed | [Notice](bugs/notice-is-short-on-a-host-that-joins-later.md) |
-| A group is together unseen; an adopted VM has no policy | Fixed; open if the agent restarts | [Groups](bugs/group-stays-together.md) |
+| A group is together unseen; an adopted VM has no policy | Fixed | [Groups](bugs/group-stays-together.md), [policies](bugs/adopted-vm-loses-its-policy.md) |
 | An overloaded planner says that a drain waits for room | Fixed | `tests/control/drain_test.cc` |
 | On a slow link, a script's command is refused for its last | Impossible | [Nothing divides a round trip](saying-no.md) |
-| A dry run fails where the drain would finish | Open; no fix tried | [saying-no](saying-no.md) |
-| Caps are exceeded | Fixed for hosts that make room; open, with no test, for paused VMs and hosts with no controller | [Caps](bugs/hosts-that-make-room-exceed-a-drains-cap.md) |
+| A dry run fails where the drain would finish | Impossible for arriving VMs; open at the limit of packing | [Two cases that look alike](bugs/dry-run-fails-where-the-drain-would-finish.md) |
+| Caps are exceeded | Fixed for hosts that make room; impossible for paused VMs; open for hosts with no controller | [Making room](bugs/hosts-that-make-room-exceed-a-drains-cap.md), and [the rest](bugs/host-with-no-controller-exceeds-a-cap.md) |
 | A restore loses an outcome or a cancel, or gives a name twice | Impossible | They are changes since the backup |
 | A failure's reason is an earlier destination's; a pause has no figure | The text now says so; the rest is open, with no test | [Failures](bugs/failure-is-an-earlier-destinations.md) |
 | Equal destinations are taken for slow | Open; no fix tried | [Redirections](bugs/equal-destinations-are-taken-for-slow.md) |

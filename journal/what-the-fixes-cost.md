@@ -163,5 +163,12 @@ keys with another member's was quadratic, and has been [fixed](bugs/large-store-
 | Migration p50, s | 36, 53, 46 | 38, 47, 43 |
 | The cores' wait for their host, s | 202, 463, 345 | 231, 561, 450 |
 
-So on a starved machine the last migrations take about 20 s longer. That has not been traced. One suspect is [the fix for small tenants](bugs/a-host-with-small-tenants-crowds-the-rest.md),
-which could take noise for tenants. On another machine 6ca789c9 took 1.40 and 1.32, and 1e3d76cd 1.30. The first of those runs lost 68 attempts to undone pauses, also untraced.
+The last migrations took about 20 s longer, and a quieter machine bore that out. The fix for small tenants [took noise for tenants](bugs/noise-is-taken-for-tenants.md). 0526aea9 mended it.
+Each pair below ran in turn, and every run kept every promise.
+
+| | 0ce8a3db | 0ac9812a | 0ce8a3db | 0526aea9 |
+| --- | --- | --- | --- | --- |
+| Drain over floor | 1.28, 1.32, 1.92 | **1.82, 1.52, 2.03** | 1.40, 1.24, 1.33 | 1.30, 1.40, 1.26 |
+| Pause p99, ms | 63, 94, 98 | 56, 55, 61 | 105, 57, 91 | 71, 75, 84 |
+| Migration p99, s | 49, 50, 71 | 69, 57, 74 | 54, 47, 50 | 49, 53, 49 |
+| The cores' wait for their host, s | 11, 12, 361 | 185, 137, 284 | 3, 12, 12 | 27, 62, 2 |

@@ -181,6 +181,13 @@ groups:
         annotations:
           summary: "The controller at {{ $labels.instance }} does not answer. Start it, or stop scraping it if it is retired."
 
+      - alert: BatonControllerWithoutStore
+        expr: baton_store_healthy == 0 and on () max(baton_store_healthy) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The controller at {{ $labels.instance }} cannot write to the store, though another can. See its log."
+
       - alert: BatonControllerUnreached
         expr: baton_controllers_unreached > 0
         for: 5m

@@ -6,7 +6,7 @@
 
 **Cause.** A worker that may kill any process counts on its watchdogs, and does not mark its lease.
 
-**What was weighed.** To mark every lease would end this, and is a change of one line. But no controller can tell this case from the death of the worker's
+**What was tried.** Commit 494ffd80 marked every lease, and the script passed. It was undone: no controller can tell this case from the death of the worker's
 machine, so every such death would then need an operator, where the manual promises that the host goes to another worker. A pid namespace would end the command
 with its watchdog, but hides the machine's other processes from it.
 

@@ -30,3 +30,10 @@ to the back of the line. A process still has the priority during a turn that its
 
 **Cost.** A grant that comes later than that is handled at ordinary priority. A turn that was long waited for begins one wake-up of the
 process later. The guest runs meanwhile, but those behind it in the line wait.
+
+**After a lost link.** A review of the code found that a broken or resumed link ended the turn without telling the process, which kept the priority for the rest
+of its 500 ms. It is now told, as when the source gives the turn back. The tests are `ResumingDestination.TellsItsProcessThatNoPauseFollowsALostLink` and
+`TellsItSoIfOnlyTheSourceHasNoticedTheLoss`.
+
+**What cannot be fixed.** A process must have the priority before the source hears of its turn, and a device may regrow just after that. The pause then comes
+a whole load later. So a process can have the priority briefly, long before its pause. Whether that is what `scripts/audit --peak 2000` once saw, 2 s before a pause, is not known.

@@ -8,4 +8,8 @@
 `RedirectionTest.AttemptsLeaveASlowDestinationUntilItIsNoLongerTheLastToFinish` requires. To trust a declared capacity would miss a thin uplink, and help only where
 capacities are declared. The source would have to report where each path queues.
 
+**Tried, and not kept.** To credit each path with only half of its source's fastest. The test below then passes, as do the other tests of redirection and the simulator's `UnevenDestinations`.
+But that only moves the limit: one source's paths may then differ fivefold, where it was two and a half. It would also overlook a thin host within that ratio,
+and it was not measured on real drains, where the bug shows too seldom for a few runs to tell. Either mistake costs only time.
+
 **Test.** `RedirectionTest.TheyStayWithAnEqualHostWhosePathHasASmallerWindow`, which is expected to fail.

@@ -6,6 +6,6 @@
 
 **Fix.** The VM's view names the other VM, and the planner queues a migration for one of them (`group_repair.h`). An agent remembers the last policy that it saw and lists it with the copy, and an adoption takes it from there.
 
-**Still open.** The agent has the policy only in memory, so one that restarts before its first report to the restored store has lost it.
+The policy now also [outlasts the agent](adopted-vm-loses-its-policy.md).
 
-**Test.** `GroupRepairTest`, and `tests/incidents/test_an_adopted_vms_policy.py`, whose second case is expected to fail.
+**Test.** `GroupRepairTest`, and `tests/incidents/test_an_adopted_vms_policy.py`.

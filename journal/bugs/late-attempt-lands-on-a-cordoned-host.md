@@ -11,4 +11,4 @@
 a migration that met no fault fails, or the deadline is overrun. Landing is kept: the host is not safe to reboot meanwhile, and a drain of it moves the VM on.
 To keep the VM off the host, cancel its migration.
 
-**Test.** `MigrationTest.OneThatHasNoTimeToStartAgainLandsAndIsMovedOn`.
+**Tests.** `DrainTest.ACordonKeepsOffAVmThatHasNoTimeToStartAgain` is expected to fail. `MigrationTest.OneThatHasNoTimeToStartAgainLandsAndIsMovedOn` shows that the VM is moved on.

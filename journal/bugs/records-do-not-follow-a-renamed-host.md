@@ -18,4 +18,6 @@ A host that joins with VMs is up only once it has listed them.
 above requires it to be carried out.
 
 **Open.** `renamed-destination-leaves-a-vm-paused`: a VM that was being handed to the old name, and never ran there, stays paused until that name is fenced.
-The new agent would have to refuse attempts under the old name, on its own word that it is that machine. That was not tried.
+The new agent would have to refuse attempts under the old name, on its own word that it is that machine. That was not built.
+A refusal by the planner is not enough, since a simulated VM's source also needs the end of the old name's process on the storage, which only the new agent can prove.
+Both would rest on a host's own description of its machine, so one that was taken over could settle another's handover. The runbook's fence of the old name, once it owns no VMs, ends the wait.

@@ -11,7 +11,7 @@ is a stop. An older agent would boot without looking, so while one is in service
 
 **What is left.** A start after the backup that no host carried out leaves no trace. Where the newest claim is of a lineage that the backup lacks, a stop wins (`second-restore-leaves-a-started-guest-off`, open): claims would have to order lineages.
 A stop of a guest that had run and then lost its process leaves no trace either.
-Only the newest claim is read, so a failed restart hides the run before it (`failed-restart-makes-recover-forget-a-start`, open). Reading further back was not tried.
+Only the newest claim is read, so a failed restart hides the run before it (`failed-restart-makes-recover-forget-a-start`, open). [Why these stay open](recover-reads-only-the-newest-claim.md).
 
 **What the fix broke.** An independent test found three faults: `recover-boots-a-guest-that-never-ran-since-its-stop`, `recovered-stopped-guest-waits-for-room` and
 `start-after-recover-is-refused`. Now a process that fails to start says so in its end file, a guest with no host stays stopped, and a start need not wait for the host's report.

@@ -13,6 +13,6 @@ sound disk is left, and `--accept-data-loss` starts it from that one.
 
 **Test.** The script of this name, also with `--lagging` and `--no-disk-is-lost`; `MemberRules.ACopyIsShortIf…` and `ReplayTest.ADatabaseThatLagsItsLog…`.
 
-**What is left.** A disk cannot show a write that it did not know to be committed when its power failed.
+**What it left.** A disk could not show a write that it did not know to be committed: [a later fix](short-copy-passes-a-disk-that-missed-the-commit.md) is for that.
 
 **Cost.** Two fields in a report, which an older member leaves out.

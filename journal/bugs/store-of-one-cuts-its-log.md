@@ -11,9 +11,7 @@ is damage. etcd draws nearly the same line.
 A sector of zeros still looked torn, whatever followed it. Now anything beyond such a gap leaves the log garbled, so a store of one waits for an operator
 (`ReplayTest.SectorsOfZerosThatRecordsFollow…`).
 
-**What is left.** Zeros that reach to the log's very end are the same bytes as a write that never finished. They are noticed if the database is ahead, which it
-is after 0.1 s, and a guest's lost write by [its journal's mark](unseen-rollback-starts-an-old-journal.md). etcd's `--backend-batch-limit=1` should close that
-window, at two more syncs for each write. It was not tried.
+Zeros that reach to the log's very end needed [another fix](zeros-end-a-lone-members-log.md).
 
 **Test.** The script of this name, and `ReplayTest.ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot`.
 

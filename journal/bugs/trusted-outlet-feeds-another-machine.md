@@ -7,3 +7,5 @@ Only a cut tells them apart, and that is the harm to be avoided.
 
 **Considered.** To ask for the operator's word again after each boot would end unattended fencing at the first rollout, and still miss a machine with two power
 supplies, which is recabled while it runs. An outlet that is given to two hosts is already refused.
+
+**Test.** `test_an_outlet_that_feeds_another_machine_is_not_cut`, in `tests/fencing/test_wrong_cuts.py`, is expected to fail.

@@ -17,6 +17,8 @@ An independent test showed that this missed a rollback to before a restore (`rol
 
 **What is left.** The writes are not brought back. Nothing shows the loss if the host died before it marked any of them: within a millisecond or so, or during
 an outage of the storage. Marks are not synced. An agent of 0.2.0 neither writes nor reads them.
+`unseen-rollback-loses-an-unmarked-write` shows that loss, and is expected to fail. Every disk then holds what it would had the write never been made,
+so no rule at the start can tell. Only the third option would, and a running VM is promised to confirm writes while the storage is down.
 
 **Test.** The script of this name, and `ClaimedHandover.NoVmStartsFromAJournalThatIsShorterThanItsMark`.
 `most-voters-miss-a-migration` required its VM to start by itself without a confirmed write. It now accepts that loss with `vm recover` first.

@@ -7,32 +7,33 @@ Each find of theirs has a test, and a file in [bugs/](../bugs/). These leads hav
 13 runs on c933c25d (seeds 9201 to 9213), judged by 68 rules, lost no confirmed write and ran no VM twice. Two had a rollout while hosts died and were fenced, and controllers,
 the store and the storage failed; only two real guests moved live in those. Four promises broke: two by a drain's counts, since fixed, and two by
 [a destination's failed mount](../bugs/destinations-failed-mount-keeps-a-vm-down.md). The record cannot judge most of the 239, among them those on adoption, renames, rollbacks, revocations and metrics.
-The recorder is `tools/recorder` of commit f8053286, and is not part of the project's checks.
+
+38 more runs of `scripts/record` on 0ac9812a, with 90 rules, also lost no write and ran no VM twice. 18 were clean. The rest showed three new bugs, known ones,
+probable overload, or three new rules that were wrong and were corrected.
 
 ## Seen once
 
-- A link that was reset as the source's process was killed gave a false `protocol_error`.
-- `COMPLETED` was first shown with a pause of 0 in 4 of 15 moves of real guests.
-- Full storage under a destination was reported as "waiting for the store or its turn".
-- Growing a store from one member to three left it down, asking for `--accept-data-loss`. The manual has no procedure for that.
+- A link that was reset as the source's process was killed gave a false `protocol_error`. It did not recur in 150 moves with such a reset and kill, and reading the code found no cause.
 - 5 of 43 faulted handovers rebooted a guest whose source was unharmed. Each killed the destination 3 to 6 ms after the grant, which fits [the time between its claim and its run](../claiming-before-running.md). None was traced.
 - A guest that wrote after its mount had died was paused eight times.
-- Restoring one backup a second time logs `store_rolled_back`. After two renames in a row, the middle name keeps a phantom copy, and cannot be removed.
-- A guest that powered off with no agent gets an event at the fence which says that it is to start. It rightly stays off.
 - After a `chmod` of its kernel, the move of a guest of 0.2.0 costs one or two undone pauses.
+- Twice, at loads of 360 and 670, hosts took over a minute to report after the store had been created anew or restored.
+- A real guest rebooted after its renamed destination's old name was fenced. So did a paused one of 0.2.0 that was adopted after a restore.
+- A real guest stayed paused when its source's agent restarted while the destination's mount was down.
+- A hung VM whose migration waits for its notice is shown as `migrating`, and its note advises a restart that is refused.
+- After the restore of a backup from before a rename, a stopped guest stayed `unknown`. A migration that had just completed showed 0 bytes sent.
+- With 0.1% loss and a round trip of 20 ms, tenants kept under 0.45 in 4 runs of 4, and in 2 of 4 on 0ac9812a. With the drain begun later they kept it all, so TCP's start may inflate the baseline.
 - A host's power was cut, and it was not fenced in the 5 s for which it was off.
-- A rollout's dry run leaves out a removed host that it was given by name.
 - `DataDisk.ALostProcessDoesNotPassForAnEmptyDisk` fails about 4% of its repeats in one process under load, on 0ce8a3db too. It has not failed under CTest.
 - `RealGuest.MovesBackAndForth…` failed once under load, and then passed 431 times.
 
 ## Suspected
 
-- A corrupted stream that QEMU itself rejects counts as `peer_lost`, and not as `checksum`.
-- Hosts send a VM's `trouble` and `started_from` only once, so a controller that was paused can miss them.
-- A late write of a journal's mark may replace a higher one.
-- A guest that powers off during its host's rename, or was created again and stopped since a backup, may boot. So may a recovered, stopped one on an agent of 0.2.0 that joins later.
+- A killed destination's writes on hung NFS might land after its reported end has let the guest restart. A policy that cannot be written beside its VM is not tried again.
+- After a rename with a reboot, a VM's note offers only a fence of the old name. An accepted `vm end` does not follow a rename.
+- A guest that powers off during its host's rename may boot. So may a recovered, stopped one on an agent of 0.2.0 that joins later.
 - A controller of 0.2.0 may take the end of a worker's work for a renewal, and leave the host held.
-- A destination that loses its link keeps its real-time priority for a while. An outage of the controllers past half the deadline may end a legacy migration after one try.
+- An outage of the controllers past half the deadline may end a legacy migration after one try.
 - An upgrade of the package restarts all of a machine's programs at once.
 - Some scripts, such as `deleted-vm-blocks-a-drain`, assume that they act within a device's load of a few seconds.
 

@@ -90,12 +90,25 @@ std::vector<Item> gather(v1::Page& page, size_t limit, google::protobuf::Repeate
 }  // namespace
 
 Client::Client(const Access& access, Duration patience)
-    : controllers_(access.controllers),
-      certs_(access.certs),
-      credentials_(credentials_in(access.certs)),
-      certificate_problem_(security::validity_problem(access.certs)),
-      patience_(patience) {
+    : controllers_(access.controllers), certs_(access.certs), patience_(patience) {
+  read_certificates();
   dial(0);
+}
+
+void Client::read_certificates() {
+  security::Edition edition = certs_.empty() ? "" : security::edition_of(certs_);
+  credentials_ = credentials_in(certs_);
+  certificate_problem_ = security::validity_problem(certs_);
+  edition_ = std::move(edition);
+}
+
+bool Client::read_replaced_certificates() try {
+  if (certs_.empty() || security::edition_of(certs_) == edition_) return false;
+  read_certificates();
+  return true;
+} catch (const std::runtime_error&) {
+  // They are replaced one by one.
+  return false;
 }
 
 void Client::dial(size_t controller) {
@@ -150,6 +163,7 @@ void Client::retry(const Attempt& attempt) {
   std::string said;
   bool one_ran_out = false;
   for (size_t tries = 1;; ++tries) {
+    if (read_replaced_certificates()) dial(current_);
     const std::string& address = controllers_[current_];
     grpc::ClientContext context;
     context.set_deadline(security::deadline_in(std::min(allowed, std::max(left(), kFirstTry))));
@@ -299,6 +313,10 @@ void Client::watch(const v1::MigrationFilter& filter, const std::function<void(c
     const auto stream = stub_->WatchMigrations(&context, filter);
     for (v1::Migration migration; stream->Read(&migration); refusals = 0) on_change(migration);
     const grpc::Status status = stream->Finish();
+    if (read_replaced_certificates()) {
+      dial(current_);
+      continue;
+    }
     const Exit exit = exit_for(status.error_code());
     if (!status.ok() && exit != Exit::kUnreachable && exit != Exit::kRefused) throw Error(exit, status.error_message());
     refusals = exit == Exit::kRefused ? refusals + 1 : 0;

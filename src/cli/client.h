@@ -12,6 +12,7 @@
 
 #include "base/units.h"
 #include "baton/v1/api.grpc.pb.h"
+#include "security/certificates.h"
 
 namespace baton::cli {
 
@@ -85,6 +86,9 @@ class Client {
  private:
   using Attempt = std::function<grpc::Status(Stub&, grpc::ClientContext&)>;
 
+  void read_certificates();
+  // A command can outlive its certificate. Returns whether the files have been replaced by ones that can be used.
+  bool read_replaced_certificates();
   std::unique_ptr<Stub> stub_for(size_t controller) const;
   void dial(size_t controller);
   // If `first` is slow, `second` goes to another controller meanwhile. If that one answers sooner, `take_second` is
@@ -97,6 +101,7 @@ class Client {
 
   std::vector<std::string> controllers_;
   std::string certs_;
+  security::Edition edition_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   // Empty unless the certificate is not valid now, in which case no retry can help.
   std::string certificate_problem_;

@@ -23,6 +23,10 @@ class AckProvoker final : public hypervisor::Hypervisor,
   void launch(const VmName& vm, const std::string& backend) override { vms_.launch(vm, backend); }
   void send(const VmName& vm, vm::Command command) override { vms_.send(vm, std::move(command)); }
   void kill(const VmName& vm) override { vms_.kill(vm); }
+  void write_note(const VmName& vm, const std::string& name, const std::string& bytes) override {
+    vms_.write_note(vm, name, bytes);
+  }
+  std::string read_note(const VmName& vm, const std::string& name) const override { return vms_.read_note(vm, name); }
   void forget(const VmName& vm) override { vms_.forget(vm); }
   std::vector<VmName> checkpoints() const override { return vms_.checkpoints(); }
   hypervisor::DirtyLog& dirty_log(const VmName& vm) override { return vms_.dirty_log(vm); }

@@ -141,6 +141,7 @@ void Agent::list_unrecorded() {
       copy.clear_snapshot();
     }
     copy.set_vm(name.value);
+    PolicyNote::complete(copy, ports_.hypervisor);
     snapshots += Bytes{copy.snapshot().ByteSizeLong()};
     if (snapshots > kMostSnapshots) copy.clear_snapshot();
   }

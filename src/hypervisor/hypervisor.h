@@ -54,6 +54,10 @@ class Hypervisor {
   virtual void send(const VmName& vm, vm::Command command) = 0;
   // Ends the VM's processes, whatever they are doing. It still waits for on_vm_exit.
   virtual void kill(const VmName& vm) = 0;
+  // Keeps a few bytes under that name for later agents, for as long as the process lives. It does not wait for that.
+  virtual void write_note(const VmName& /*vm*/, const std::string& /*name*/, const std::string& /*bytes*/) {}
+  // Empty if there is none.
+  virtual std::string read_note(const VmName& /*vm*/, const std::string& /*name*/) const { return ""; }
   // Deletes the checkpoints of a VM that has left the host.
   virtual void forget(const VmName& vm) = 0;
   // The VMs that have checkpoints on the host's disk.

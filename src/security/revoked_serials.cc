@@ -2,6 +2,7 @@
 #include "security/revoked_serials.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
@@ -13,6 +14,9 @@
 
 namespace baton::security {
 namespace {
+
+// A serial number has at most 40 digits.
+constexpr size_t kLongestWordShown = 48;
 
 std::string normalized(absl::string_view serial) {
   while (absl::ConsumePrefix(&serial, "0")) continue;
@@ -37,10 +41,13 @@ Serials read_revoked(const std::filesystem::path& certificates) {
   if (certificates.empty() || !exists(file)) return revoked;
   const std::string text = read_file(file);
   for (absl::string_view word : absl::StrSplit(text, absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty())) {
+    absl::ConsumePrefix(&word, "\xEF\xBB\xBF");
     absl::ConsumePrefix(&word, "serial=");
     const std::string serial = normalized(word);
     if (serial.empty() || !std::ranges::all_of(serial, absl::ascii_isxdigit)) {
-      throw std::runtime_error(file.string() + " must hold only serial numbers, in hexadecimal, one on each line");
+      throw std::runtime_error(file.string() +
+                               " must hold only serial numbers, in hexadecimal, one on each line, but has '" +
+                               absl::CHexEscape(word.substr(0, kLongestWordShown)) + "'");
     }
     revoked.insert(serial);
   }

@@ -64,6 +64,12 @@ absl::string_view without_separators(absl::string_view text) {
   return text.substr(0, text.find_last_not_of(kSeparators) + 1);
 }
 
+// After a label, a '#' by itself may begin a comment, or be part of a value such as "hall # 2".
+bool has_lone_hash(absl::string_view line) {
+  const std::vector<absl::string_view> words = absl::StrSplit(line, absl::ByAnyChar(kSeparators), absl::SkipEmpty());
+  return std::ranges::count(words, absl::string_view("#")) > 0 && words.front().front() != '#';
+}
+
 // How much of `rest`, which follows a label's '=', comes before the next label's key.
 size_t length_of_value(absl::string_view rest) {
   for (size_t equals = rest.find('='); equals != absl::string_view::npos; equals = rest.find('=', equals + 1)) {
@@ -77,6 +83,11 @@ std::vector<std::pair<std::string, std::string>> split_labels(const std::string&
   const auto refuse = [&] { throw CLI::ValidationError(flag, "'" + absl::CHexEscape(text) + "' is not KEY=VALUE"); };
   std::vector<std::pair<std::string, std::string>> labels;
   for (const absl::string_view line : absl::StrSplit(without_byte_order_mark(text), '\n')) {
+    if (has_lone_hash(line)) {
+      throw CLI::ValidationError(flag, "the '#' in '" + absl::CHexEscape(line) +
+                                           "' could begin a comment or be part of a value; give a comment its own "
+                                           "line, and write a value like 'hall #2'");
+    }
     absl::string_view rest = without_separators(line);
     while (!rest.empty() && rest.front() != '#') {
       const size_t equals = rest.find('=');

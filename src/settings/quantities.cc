@@ -42,6 +42,8 @@ double rate_scale(std::string_view unit) {
   const bool per_second = unit.ends_with("/s") || unit.ends_with("ps");
   if (per_second) unit.remove_suffix(2);
   if (unit == "B") return per_second ? 1 : 0;
+  // "Mib" is the standard's mebibit, and a common slip for "MiB".
+  if (unit.ends_with("ib") && absl::ascii_isupper(unit.front())) return 0;
   // "10G/s" says neither bits nor bytes.
   if (unit.size() < 2) return 0;
   const std::string lower = absl::AsciiStrToLower(std::string(unit));

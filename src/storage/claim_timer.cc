@@ -14,10 +14,14 @@ Time ClaimTimer::advance(Time now, const claims::Holder* holder) {
   if (call_ == Call::kUnderWay) return kNever;
   if (call_ != Call::kNone) {
     took_ = call_ == Call::kSucceeded ? std::optional{now - began_} : std::nullopt;
+    failing_since_ = took_ ? kNever : std::min(failing_since_, began_);
     ended_ = now;
     call_ = Call::kNone;
   }
-  if (!holder) return kNever;
+  if (!holder) {
+    failing_since_ = kNever;
+    return kNever;
+  }
   if (now < ended_ + kMeasureEvery) return ended_ + kMeasureEvery;
 
   call_ = Call::kUnderWay;
@@ -26,6 +30,7 @@ Time ClaimTimer::advance(Time now, const claims::Holder* holder) {
   *claim.add_holders() = *holder;
   const auto on_created = [this](const Result& result) {
     call_ = result.status == Result::Status::kFailed ? Call::kFailed : Call::kSucceeded;
+    error_ = result.error;
     // The agent may destroy this object, so it is given a copy of the name.
     registry_.listener().on_claim_news(VmName{vm_.value});
   };
@@ -35,6 +40,10 @@ Time ClaimTimer::advance(Time now, const claims::Holder* holder) {
 
 std::optional<Duration> ClaimTimer::latest(Time now) const {
   return now < ended_ + 2 * kMeasureEvery ? took_ : std::nullopt;
+}
+
+std::string ClaimTimer::obstacle(Time now, Duration at_least) const {
+  return now - at_least >= failing_since_ && !error_.empty() ? storage_obstacle(error_).why() : "";
 }
 
 }  // namespace baton::storage

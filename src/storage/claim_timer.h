@@ -13,6 +13,8 @@ class ClaimTimer {
   Time advance(Time now, const claims::Holder* holder);
   // Absent unless a write has succeeded lately.
   std::optional<Duration> latest(Time now) const;
+  // What stands in the way, if every write has failed for so long. Otherwise empty.
+  std::string obstacle(Time now, Duration at_least) const;
 
  private:
   enum class Call { kNone, kUnderWay, kSucceeded, kFailed };
@@ -23,6 +25,8 @@ class ClaimTimer {
   Time began_{};
   Time ended_ = Time::min();
   std::optional<Duration> took_;
+  Time failing_since_ = kNever;
+  std::string error_;
   Lifetime lifetime_;
 };
 

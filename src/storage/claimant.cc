@@ -14,7 +14,12 @@ constexpr Duration kSlowAfter = 5s;
 // While it keeps checking. A small VM, which a second read would slow, has moved by then.
 constexpr Duration kReadAgainAfter = 1s;
 
+bool have_first_tokens(const Holder& one, const Holder& other) {
+  return one.first_token() != 0 && other.first_token() != 0;
+}
+
 bool looks_alike(const Holder& one, const Holder& other) {
+  if (have_first_tokens(one, other) && one.first_token() != other.first_token()) return false;
   return one.vm_id() == other.vm_id() && one.lineage() == other.lineage() && one.epoch() == other.epoch() &&
          one.arrived_by() == other.arrived_by();
 }
@@ -50,6 +55,7 @@ auto Claimant::then(Handler handler) {
 void Claimant::on_process(Holder process) {
   process.set_host(registry_.host().value);
   process.set_token(registry_.new_token());
+  if (!adopted_) process.set_first_token(process.token());
   process_ = std::move(process);
   start_over();
 }
@@ -79,6 +85,32 @@ void Claimant::on_process_ended() {
   if (!std::exchange(adopted_, false)) return;
   registry_.drop_adopted(vm_);
   dropped_ = true;
+}
+
+void Claimant::set_reported_ends(const google::protobuf::RepeatedPtrField<cluster::Leftover>& leftovers) {
+  reported_ends_.clear();
+  for (const cluster::Leftover& leftover : leftovers) {
+    if (!leftover.has_unwritten_end()) continue;
+    Holder process;
+    process.set_host(leftover.host());
+    process.set_token(leftover.unwritten_end().token());
+    reported_ends_[end_file(vm_, process)].set_never_ran(leftover.unwritten_end().never_ran());
+  }
+}
+
+std::optional<cluster::UnwrittenEnd> Claimant::unwritten_end(uint64_t attempt) const {
+  for (const std::vector<Exit>* exits : {&exited_, &ends_to_write_}) {
+    for (const Exit& exit : *exits) {
+      if (!registry_.host().is(exit.process.host()) || exit.process.arrived_by() != attempt) continue;
+      // Only the storage knows by which token an adopted process is named. And the record has no word for a stop.
+      if (exit.adopted || exit.end.powered_off()) continue;
+      cluster::UnwrittenEnd end;
+      end.set_token(exit.process.token());
+      end.set_never_ran(exit.end.never_ran());
+      return end;
+    }
+  }
+  return std::nullopt;
 }
 
 void Claimant::start_over() {
@@ -153,10 +185,16 @@ bool Claimant::is_met() const {
 }
 
 // An earlier run named an adopted process by another token. But a store that went back gives an epoch out again, so
-// nothing tells that process from a twin which that run may still have.
+// without first tokens nothing tells that process from a twin which that run may still have.
 bool Claimant::stands_for(const Holder& holder, const Holder& process, bool adopted) const {
   return is_same_holder(holder, process) ||
          (adopted && is_same_copy(holder, process) && registry_.answers_for(vm_, holder));
+}
+
+// If its end is written it is one, since this process lives. An operator who adopts a copy has chosen between them.
+bool Claimant::may_be_twin(const Holder& holder) const {
+  return resumes() && adopted_ && looks_alike(holder, *process_) && !have_first_tokens(holder, *process_) &&
+         holder.lineage() == successor_.lineage();
 }
 
 // For a holder other than the present process.
@@ -253,10 +291,11 @@ void Claimant::write_end() {
 }
 
 void Claimant::read_end(const Holder& holder) {
-  const auto on_end = [this, asked = question_, token = holder.token()](const Result& result) {
+  const auto on_end = [this, asked = question_, holder](const Result& result) {
     if (asked != question_) return;
     if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
-    if (claims::End& end = ends_read_[token]; !from_text(result.content, end)) end.Clear();
+    stale_ |= result.status == Status::kOk && may_be_twin(holder);
+    if (claims::End& end = ends_read_[holder.token()]; !from_text(result.content, end)) end.Clear();
   };
   registry_.storage().read(end_file(vm_, holder), then(on_end));
 }
@@ -295,8 +334,14 @@ bool Claimant::may_resume() {
   const auto is_this_copy = [this](const Holder& holder) { return looks_alike(holder, *process_); };
   const bool named = std::ranges::any_of(newest_.holders(), is_this_copy);
   for (const Holder& other : newest_.holders()) {
+    if (may_be_twin(other) && !ends_read_.contains(other.token())) {
+      read_end(other);
+      return false;
+    }
     if (is_this_copy(other) || (named && other.claims_first())) continue;
-    const bool follows = other.lineage() == successor_.lineage() && other.epoch() >= successor_.epoch();
+    // A copy with a first token has been named, so a claim that leaves it out is a later one, whatever its epoch.
+    const bool is_later = process_->first_token() != 0 || other.epoch() >= successor_.epoch();
+    const bool follows = other.lineage() == successor_.lineage() && is_later;
     if (need_ == Need::kResume && (named || !follows)) continue;
     // A restore may have given the record another lineage since the handover.
     const bool is_related = named || follows || other.lineage() == process_->lineage();
@@ -324,11 +369,21 @@ void Claimant::try_to_claim() {
 
   registry_.sign(*process_);
   *unconfirmed_.emplace().add_holders() = *process_;
-  if (need_ == Need::kShare) *unconfirmed_->add_holders() = successor_;
+  if (need_ == Need::kShare) {
+    Holder& destination = *unconfirmed_->add_holders() = successor_;
+    // No agent adopts a process that has yet to run, so it has had no other.
+    destination.set_first_token(destination.token());
+  }
   write_claim();
 }
 
 void Claimant::prove_ended(const Holder& holder) {
+  if (const auto reported = reported_ends_.find(end_file(vm_, holder)); reported != reported_ends_.end()) {
+    // No other step is taken until it is written.
+    ends_to_write_.push_back({holder, reported->second});
+    ended_.push_back(holder.token());
+    return write_end();
+  }
   registry_.prove_ended(
       vm_, holder,
       then([this, asked = question_, token = holder.token()](std::optional<cluster::ClaimObstacle> obstacle) {

@@ -49,6 +49,8 @@ class Claimant {
   void record_end(const claims::End& end);
   // The process has exited, or will never be launched. That may be an adopted one that never said what it was.
   void on_process_ended();
+  // Other hosts' ends that the record carries. Each stays true whatever the store loses, since no token is used twice.
+  void set_reported_ends(const google::protobuf::RepeatedPtrField<cluster::Leftover>& leftovers);
   // While this is on, no need is met unless the storage has answered since, and within the last second or so.
   void keep_checking(bool on);
   // Works toward `need`. Call after any event, and at the time that it returns. `successor` is the process that the VM
@@ -57,6 +59,8 @@ class Claimant {
 
   bool registered() const { return registry_.registered(); }
   bool knows_process() const { return process_.has_value(); }
+  // For the process to remember.
+  uint64_t first_token() const { return process_ ? process_->first_token() : 0; }
   // The newest claim names the process, as far as this host knows: with or without another; alone; with that one.
   bool holds() const { return process_ && names(*process_); }
   bool holds_alone() const { return holds() && newest_.holders_size() == 1 && !unconfirmed_; }
@@ -77,6 +81,8 @@ class Claimant {
   const claims::Holder* last_to_run() const;
   // Of a claim or an end that the storage is still to be told.
   bool has_calls_left() const { return unconfirmed_ || !exited_.empty() || !ends_to_write_.empty(); }
+  // Of the process that this attempt was to bring, if that has ended and the storage has yet to be told.
+  std::optional<cluster::UnwrittenEnd> unwritten_end(uint64_t attempt) const;
   // No later start will have to wait for this host because of a process or an attempt that is over.
   bool settled() const;
   // The storage has served no read for that long, and no claim of this host's can yet appear.
@@ -102,6 +108,7 @@ class Claimant {
   bool names(const claims::Holder& holder) const;
   bool is_process(const claims::Holder& holder) const { return stands_for(holder, *process_, adopted_); }
   bool stands_for(const claims::Holder& holder, const claims::Holder& process, bool adopted) const;
+  bool may_be_twin(const claims::Holder& holder) const;
   const claims::Holder* with_unread_end() const;
   bool has_ended(const claims::Holder& holder) const;
   void start_over();
@@ -153,6 +160,8 @@ class Claimant {
   // Processes that have ended here and that the newest claim may name; and those whose end is yet to be written.
   std::vector<Exit> exited_;
   std::vector<Exit> ends_to_write_;
+  // By the name of the file that their host could not write.
+  std::map<std::string, claims::End> reported_ends_;
   // By token, as read for the present question. One that is absent says as little as one that is empty.
   std::map<uint64_t, claims::End> ends_read_;
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/lifetime.h"
 #include "storage/storage.h"
@@ -22,10 +23,18 @@ class JournalMarks {
   void write_next();
 
  private:
+  using Marks = std::map<std::string, uint64_t>;
+
+  void write_unless_passed(Marks::iterator next);
+  void write(Marks::iterator next);
+  void on_done(Marks::iterator next, std::optional<uint64_t> stored);
+
   Storage& storage_;
-  std::map<std::string, uint64_t> unwritten_;
+  Marks unwritten_;
   std::string last_file_;
   bool writing_ = false;
+  // A call has failed since all were written. A VM may have left meanwhile, and its next host have set a higher mark.
+  bool late_ = false;
   Lifetime lifetime_;
 };
 

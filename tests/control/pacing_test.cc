@@ -125,5 +125,69 @@ TEST_F(Rig, TheDrainWithTheHigherPriorityGetsTheFleetsNextTurn) {
   EXPECT_EQ(open_attempts().at(0).owner(), "b");
 }
 
+class SharedCapTest : public DrainTest {
+ protected:
+  void SetUp() override {
+    DrainTest::SetUp();
+    add_destinations(1, 1);
+    add_vm("late", "a");
+    add_vm("other", "b");
+  }
+  void miss_deadlines(const std::string& vm, int times) {
+    for (int i = 0; i < times; ++i) {
+      ASSERT_TRUE(record(vm).has_attempt());
+      fail(vm, v1::REASON_DEADLINE, /*retry=*/false);
+      wait(2s);
+    }
+  }
+  void expect_a_last_try(const std::string& name) {
+    miss_deadlines("late", 2);
+    EXPECT_EQ(open_from("a"), 0);
+    EXPECT_EQ(drain(name).vms_blocked(), 0);
+    complete("other");
+    wait(1s);
+    ASSERT_EQ(open_from("a"), 1);
+    complete("late");
+    wait(1s);
+    EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
+  }
+
+  const std::string capped = kOld + "limits { at_once: true cap_bytes_per_s: 8000000 }";
+};
+
+TEST_F(SharedCapTest, AVmThatRanOutOfTimeUnderADrainsCapIsTriedOnceMoreWhenTheOthersHaveLeft) {
+  expect_a_last_try(start_drain(capped));
+}
+
+TEST_F(SharedCapTest, AVmThatRanOutOfTimeUnderARacksCapIsTriedOnceMoreWhenTheOthersHaveLeft) {
+  call(&Api::set_rack_bandwidth, "racks: 'old' bandwidth { cap_bytes_per_s: 8000000 }").value();
+  expect_a_last_try(start_drain(kAllAtOnce));
+}
+
+TEST_F(SharedCapTest, VmsThatGoLastDoNotWaitForEachOtherAndAreThenBlocked) {
+  const std::string name = start_drain(capped);
+  miss_deadlines("late", 2);
+  miss_deadlines("other", 2);
+  ASSERT_EQ(open_attempts().size(), 2);
+  miss_deadlines("late", 1);
+  miss_deadlines("other", 1);
+  EXPECT_EQ(drain(name).state(), v1::Drain::INCOMPLETE);
+  EXPECT_EQ(drain(name).vms_blocked(), 2);
+}
+
+TEST_F(SharedCapTest, AVmThatGoesLastDoesNotWaitForAHostThatIsAway) {
+  start_drain(capped);
+  miss_deadlines("late", 2);
+  host("b").go_silent();
+  wait(20s);
+  EXPECT_EQ(open_from("a"), 1);
+}
+
+TEST_F(SharedCapTest, WithNoCapAVmIsBlockedAfterTwoDeadlines) {
+  const std::string name = start_drain(kAllAtOnce);
+  miss_deadlines("late", 2);
+  EXPECT_EQ(drain(name).vms_blocked(), 1);
+}
+
 }  // namespace
 }  // namespace baton::control

@@ -253,6 +253,39 @@ TEST_F(RolloutTest, AVmThatFitsNowhereBlocksItsHostUntilThereIsAPlace) {
   EXPECT_THAT(maintained, SizeIs(4));
 }
 
+TEST_F(RolloutTest, ItsDryRunFindsWhatADrainsDoes) {
+  add_fleet(3, 1, 0);
+  add_vm("large", "h0", vm_spec(64_MiB));
+  // Only the source's own link would be fast enough.
+  call(&Api::set_host_bandwidth, "selector { hosts: 'h0' } bandwidth { capacity_bytes_per_s: 1000000000 }").value();
+  call(&Api::set_host_bandwidth, "selector { hosts: ['h1', 'h2'] } bandwidth { capacity_bytes_per_s: 2000000 }")
+      .value();
+  for (const auto& [deadline_ms, blocked] : {std::pair{10'000, 1}, {100'000, 0}}) {
+    const auto request =
+        fmt::format("selector {{ hosts: 'h0' }} settings {{ deadline_ms: {} }} dry_run: true ", deadline_ms);
+    EXPECT_EQ(call(&Api::start_drain, request).value().vms_blocked(), blocked);
+    const v1::Rollout rehearsed = call(&Api::start_rollout, request + "name: 'r' limits { max_hosts: 1 }").value();
+    ASSERT_THAT(rehearsed.hosts(), SizeIs(blocked));
+    for (const RolloutHost& each : rehearsed.hosts()) EXPECT_THAT(each.reason(), HasSubstr("fastest destination"));
+  }
+}
+
+TEST_F(RolloutTest, ARemovedHostIsRefusedByNameAndLeftOutOfItsRack) {
+  add_fleet(6, 1, 0);
+  host("h5").go_silent();
+  wait(10s);
+  call(&Api::remove_host, named("h5")).value();
+  const std::string rollout = "name: 'r' limits { max_hosts: 1 } ";
+  const std::string by_name = rollout + "selector { hosts: ['h0', 'h5'] } ";
+  for (const char* more : {"dry_run: true", ""}) {
+    const absl::Status status = call(&Api::start_rollout, by_name + more).status();
+    EXPECT_TRUE(absl::IsNotFound(status)) << status;
+    EXPECT_THAT(status.message(), HasSubstr("h5 has been removed"));
+  }
+  EXPECT_EQ(stored_under(keys::kRollout), 0);
+  EXPECT_EQ(call(&Api::start_rollout, rollout + "selector { racks: 'r0' } dry_run: true")->counts().pending(), 5);
+}
+
 TEST_F(RolloutTest, AHostWhoseVmFailsToMoveGivesUpItsPlaceUntilItIsResumed) {
   add_fleet(3, 1, 0);
   add_vm("stuck", "h0");

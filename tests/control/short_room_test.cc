@@ -93,7 +93,8 @@ TEST_F(ShortRoomTest, ItsTimeLimitHoldsThoughAHostNeverEndsItsMigration) {
   ASSERT_TRUE(record("vm").attempt().cancel());
   EXPECT_EQ(drain(name).state(), v1::Drain::INCOMPLETE);
   EXPECT_EQ(drain(name).blockers_size(), 1);
-  EXPECT_EQ(drain(name).vms_moving() + drain(name).vms_blocked(), 1);
+  EXPECT_EQ(drain(name).vms_moving(), 1);
+  EXPECT_EQ(drain(name).vms_blocked(), 0);
   fail("vm", v1::REASON_CANCELLED, /*retry=*/false);
   wait(2s);
   EXPECT_EQ(drain(name).vms_blocked(), 1);

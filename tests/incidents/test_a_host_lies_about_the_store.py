@@ -77,7 +77,7 @@ def test_a_forged_position_begins_no_generation_and_disturbs_no_migration(migrat
         "altered": lambda: genuine | {"revision": genuine["revision"] + 1},
         "with an ancestor added": lambda: genuine | {"earlier_generations": [7]},
     }[forgery]()
-    assert is_welcomed(cluster, position)
+    assert is_welcomed(cluster, position), (cluster.dir / "controller-0/log").read_text()[-2000:]
     assert latest_restore(cluster) == 0 and runs(cluster) == cluster.first_runs
     migration = cluster.json("migration", "show", "db")
     assert (migration["state"], migration["attempts"]) == ("RUNNING", 1)

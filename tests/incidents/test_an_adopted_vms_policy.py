@@ -5,24 +5,28 @@ from support.cluster import SMALL, eventually
 from support.store import restore, stop
 
 
-class PolicyIsLost(AssertionError):
-    pass
-
-
-only_in_memory = pytest.mark.xfail(reason="open bug: a new agent does not know it", raises=PolicyIsLost, strict=True)
-
-
-@pytest.mark.parametrize("agent_restarts", [False, pytest.param(True, marks=only_in_memory)])
-def test_it_keeps_its_policy(start_cluster, tmp_path, agent_restarts):
+@pytest.mark.parametrize(
+    "agent_restarts, meanwhile",
+    [
+        (False, ""),
+        (True, ""),
+        (True, "vm set db --pause-budget 80ms"),
+        (True, "vm restart db"),
+        (True, "vm set db --pause-budget 5s; migrate db --to host-1"),
+    ],
+)
+def test_it_keeps_its_policy(start_cluster, tmp_path, agent_restarts, meanwhile):
     cluster = start_cluster("--hosts", "2")
     cluster.run("cluster", "backup", tmp_path / "backup")
     cluster.run("vm", "create", "db", "--on", "host-0", "--group", "db", "--pause-budget", "50ms", *SMALL)
-    policy = cluster.await_state("vm", "db", "RUNNING")["policy"]
+    for command in filter(None, meanwhile.split(";")):
+        cluster.run(*command.split())
+    vm = cluster.await_state("vm", "db", "RUNNING")
+    host, policy = vm["host"], vm["policy"]
     if agent_restarts:
-        stop(cluster, "host-0")
+        stop(cluster, host)
     restore(cluster, tmp_path / "backup")
     if agent_restarts:
-        cluster.start_only("host-0")
-    eventually(lambda: cluster.run("vm", "adopt", "db", "--on", "host-0", status=None).returncode == 0, "the adoption")
-    if cluster.await_state("vm", "db", "RUNNING").get("policy") != policy:
-        raise PolicyIsLost
+        cluster.start_only(host)
+    eventually(lambda: cluster.run("vm", "adopt", "db", "--on", host, status=None).returncode == 0, "the adoption")
+    assert cluster.await_state("vm", "db", "RUNNING").get("policy") == policy

@@ -10,6 +10,12 @@ def hosts(cluster):
     return {host["spec"]["name"]: host for host in cluster.json("host", "list")}
 
 
+def start_host_2_as(cluster, name):
+    cluster.set_flag("host-2", "--name", name)
+    cluster.set_flag("host-2", "--certs", str(issue(cluster.dir / "certs", "host", name)))
+    cluster.start_only("host-2")
+
+
 @pytest.mark.parametrize("retirement", ["fence", "remove"])
 def test_a_restore_does_not_wait_for_a_host_that_was_retired_before_the_backup(cluster, tmp_path, retirement):
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
@@ -55,9 +61,7 @@ def test_renaming_a_host_that_has_a_vm_disturbs_no_other_host(cluster):
     processes = cluster.vm_processes()
     first_runs = {name: hosts(cluster)[name]["run"] for name in ("host-0", "host-1")}
     stop(cluster, "host-2")
-    cluster.set_flag("host-2", "--name", "renamed")
-    cluster.set_flag("host-2", "--certs", str(issue(cluster.dir / "certs", "host", "renamed")))
-    cluster.start_only("host-2")
+    start_host_2_as(cluster, "renamed")
     eventually(lambda: cluster.listing()["web"][1] == "renamed", "the VM to be listed under the new name")
     first_runs["renamed"] = hosts(cluster)["renamed"]["run"]
     assert latest_restore(cluster) == 0
@@ -74,5 +78,32 @@ def test_renaming_a_host_that_has_a_vm_disturbs_no_other_host(cluster):
     migration = cluster.json("migration", "show", "db")
     assert (migration["state"], migration["attempts"]) == ("RUNNING", 1)
     assert cluster.vm_processes() == processes
+    cluster.run("migrate", "web", "--to", "host-0")
+    assert cluster.read("web", 1) == 111
+
+
+@pytest.mark.parametrize("last_name, vm_dies", [("renamed", False), ("renamed", True), ("host-2", False)])
+def test_a_mistyped_name_keeps_no_copy_once_it_is_corrected(start_cluster, last_name, vm_dies):
+    def listed_on(host):
+        return cluster.json("vm", "list", "--state", "unrecorded", "--host", host)
+
+    cluster = start_cluster("--hosts", "5")
+    cluster.run("vm", "create", "web", "--on", "host-2", *SMALL)
+    cluster.run("vm", "write", "web", 1, 111)
+    stop(cluster, "host-2")
+    start_host_2_as(cluster, "remaned")
+    eventually(lambda: listed_on("remaned"), "the VM to be listed under the mistyped name")
+    cluster.crash("host-2") if vm_dies else stop(cluster, "host-2")
+    cluster.await_state("host", "remaned", "UNREACHABLE")
+    assert "not empty" in cluster.run("host", "remove", "remaned", status=4).stderr
+
+    start_host_2_as(cluster, last_name)
+    eventually(lambda: not listed_on("remaned"), "the mistyped name to lose its copy")
+    cluster.run("host", "remove", "remaned")
+    if vm_dies:
+        cluster.run("vm", "recover", "web")
+    elif last_name == "renamed":
+        cluster.run("vm", "adopt", "web", "--on", last_name)
+    assert cluster.await_state("vm", "web", "RUNNING")["host"] == last_name
     cluster.run("migrate", "web", "--to", "host-0")
     assert cluster.read("web", 1) == 111

@@ -1,6 +1,7 @@
 // What a host does, and tells the store, while the shared storage hangs or another host holds the claim.
 #include <gtest/gtest-spi.h>
 
+#include "migration/ownership/record.h"
 #include "storage/journal_marks.h"
 #include "tests/migration/script.h"
 
@@ -89,6 +90,34 @@ TEST(ClaimedHandover, AJournalsLatestMarkIsWrittenOnceTheStorageReturns) {
   EXPECT_THAT(host.files()["mark"], HasSubstr("length: 2"));
 }
 
+// The VM has moved on while its last host's mount failed.
+class LateMark : public testing::Test {
+ protected:
+  void SetUp() override {
+    host.storage().failing = true;
+    marks.set("mark", 1);
+    host.wait(1s);
+    host.files()["mark"] = "length: 2";
+    host.storage().failing = false;
+  }
+
+  Script host{"a"};
+  storage::JournalMarks marks{host.storage().registry().storage()};
+};
+
+TEST_F(LateMark, ThatIsTriedAgainLeavesAHigherOneStanding) {
+  marks.set("other", 3);
+  host.wait(1s);
+  EXPECT_EQ(host.files()["mark"], "length: 2");
+  EXPECT_THAT(host.files()["other"], HasSubstr("length: 3"));
+}
+
+// Expected to fail: the bug is open (journal/bugs/late-mark-replaces-a-higher-one.md).
+TEST_F(LateMark, ThatWasAlreadyOnItsWayLeavesAHigherOneStanding) {
+  host.storage().land_failed_calls();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(host.files()["mark"], "length: 2"), "length: 1");
+}
+
 TEST(ClaimedHandover, AnAdoptedVmWithNoClaimGetsOneBeforeItConfirmsAWrite) {
   Script host{"a", /*adopted=*/true};
   host.storage().hung = true;
@@ -118,12 +147,66 @@ TEST(ClaimedHandover, ADestinationRunsWithoutTheStorageButIsRecordedOnlyOnceItHa
   EXPECT_THAT(storage_returns(host), ElementsAre("store CLAIM"));
 }
 
+// An honest source shares its claim first. One that was taken over can send a copy of a VM that runs on host "c".
+TEST(ClaimedHandover, AnArrivalThatTheClaimDoesNotNameNeitherTakesItNorIsRecorded) {
+  Script host{"b"};
+  const storage::ScriptedHost c{host.files(), {.name = "c"}};
+  reach_prepared(host);
+  host.files()["vms/vm/1"] = "holders { host: 'c' run: 1 registration: 1 token: 7 epoch: 6 }";
+  host.peer("grant { step: 9 digest: 42 }");
+  host.vm("running { epoch: 6 arrived_by: 3 }");
+  EXPECT_THAT(storage_returns(host), ElementsAre("vm suspend"));
+  EXPECT_THAT(host.wait(2s), testing::Not(testing::Contains("store CLAIM")));
+  EXPECT_THAT(host.custody().claim_obstacle().why(), HasSubstr("host c holds the claim"));
+  EXPECT_FALSE(host.files().contains("vms/vm/2"));
+}
+
 TEST(ClaimedHandover, ARefusalReachesTheStorageBeforeTheStore) {
   Script host{"b"};
   reach_prepared(host);
   host.attempt_is("ASKED");
   EXPECT_THAT(host.vm_exits(), IsEmpty());
   EXPECT_THAT(storage_returns(host), ElementsAre("store REFUSE"));
+}
+
+TEST(ClaimedHandover, ARefusalPutsAnEndThatTheStorageWillNotTakeInTheRecord) {
+  Script host{"b"};
+  reach_prepared(host);
+  host.attempt_is("ASKED");
+  host.vm_exits();
+  ASSERT_THAT(host.wait(5s), ElementsAre("store REFUSE"));
+  cluster::VmRecord record = host.custody().record();
+  ASSERT_TRUE(apply_change(record, HostName{"b"}, host.facts().run, host.change()));
+  storage_returns(host);
+  const uint64_t token = record.leftovers().rbegin()->unwritten_end().token();
+  EXPECT_TRUE(host.files().contains("vms/vm/ended-b-" + std::to_string(token)));
+}
+
+TEST(ClaimedHandover, ANewProcessIsToldItsFirstToken) {
+  Script source{"a"};
+  source.record_is("owner: 'a' epoch: 5");
+  source.recovered(5);
+  const uint64_t token = source.command().start().identity().first_token();
+  EXPECT_THAT(source.files()["vms/vm/1"], HasSubstr("first_token: " + std::to_string(token)));
+
+  Script destination{"b"};
+  destination.attempt_is("OPEN");
+  const uint64_t told = destination.command().receive().identity().first_token();
+  destination.link_up();
+  destination.vm("receiving {}");
+  EXPECT_NE(told, 0);
+  EXPECT_EQ(destination.frame().accept().claim_token(), told);
+}
+
+TEST(ClaimedHandover, APausedCopyResumesOnlyIfTheClaimHasItsFirstToken) {
+  for (const std::string token : {"6", "7"}) {
+    Script host{"a", /*adopted=*/true};
+    host.files()["vms/vm/1"] = "holders { host: 'a' run: 1 registration: 1 token: 6 first_token: 6 epoch: 5 }";
+    host.vm("found { epoch: 5 gave_up_to: 3 identity { first_token: " + token + " } }");
+    host.record_is("owner: 'a' epoch: 5");
+    host.wait(1s);
+    EXPECT_EQ(host.command().has_reinstate(), token == "6");
+  }
 }
 
 TEST(ClaimedHandover, ACopyWhoseDestinationClaimedAloneAndDiedIsDroppedAndTheVmRecovers) {

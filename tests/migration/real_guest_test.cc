@@ -78,6 +78,15 @@ TEST_F(ArrivingGuest, NeverRunsOnceItsSourceHasTakenTheNextClaimEvenIfThatHasEnd
   EXPECT_FALSE(host.files().contains("vms/vm/3"));
 }
 
+TEST_F(ArrivingGuest, NeverRunsOnTheGrantOfASourceThatDoesNotHoldTheClaim) {
+  const storage::ScriptedHost c{host.files(), {.name = "c"}};
+  host.files()["vms/vm/1"] = "holders { host: 'c' run: 1 registration: 1 token: 7 epoch: 6 }";
+  EXPECT_THAT(host.peer(kGrant), IsEmpty());
+  EXPECT_THAT(host.custody().claim_obstacle().why(), HasSubstr("does not name the copy that has arrived"));
+  EXPECT_THAT(host.wait(5s), ElementsAre("peer abort", "kill"));
+  EXPECT_FALSE(host.files().contains("vms/vm/2"));
+}
+
 TEST_F(ArrivingGuest, ThatDiesAfterItsClaimButBeforeItIsToldToRunNeverRan) {
   host.peer(kGrant);
   EXPECT_THAT(host.vm_exits(), ElementsAre("peer abort", "store REFUSE"));

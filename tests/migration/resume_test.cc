@@ -105,6 +105,18 @@ TEST_F(ResumingDestination, IgnoresAResumeThatALaterOneHasPassed) {
   EXPECT_THAT(host.wait(30s), IsEmpty());
 }
 
+TEST_F(ResumingDestination, TellsItsProcessThatNoPauseFollowsALostLink) {
+  reach_receiving();
+  host.peer("turn_request { budget_us: 350000 number: 1 }");
+  EXPECT_THAT(host.link_down(), ElementsAre("vm stand_down"));
+}
+
+TEST_F(ResumingDestination, TellsItSoIfOnlyTheSourceHasNoticedTheLoss) {
+  reach_receiving();
+  host.peer("turn_request { budget_us: 350000 number: 1 }");
+  EXPECT_THAT(host.peer("resume { number: 1 }"), ElementsAre("vm stand_down", "peer resumed", "peer loading"));
+}
+
 TEST_F(ResumingDestination, DropsItsCopyIfNoSourceComesBack) {
   reach_receiving();
   host.link_down();

@@ -118,6 +118,7 @@ Transcript Script::advance() {
   for (const Action& action : actions_.take()) {
     if (std::string line = describe(action); !line.empty()) transcript.push_back(std::move(line));
     const auto* to_store = std::get_if<action::ToStore>(&action);
+    if (to_store) change_ = to_store->change;
     if (to_store && to_store->change.ending().has_failure()) ending_ = to_store->change.ending();
     if (to_store && to_store->change.ending().has_tally()) tally_ = to_store->change.ending().tally();
     if (const auto* to_vm = std::get_if<action::ToVm>(&action)) command_ = to_vm->command;

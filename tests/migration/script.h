@@ -44,6 +44,7 @@ class Script {
   HostFacts& facts() { return facts_; }
   // For the records that follow.
   void set_backend(std::string backend) { backend_ = std::move(backend); }
+  const cluster::Change& change() const { return change_; }
   // The ending in the latest change that had one.
   const cluster::Ending& ending() const { return ending_; }
   // In the latest change that had one.
@@ -65,6 +66,7 @@ class Script {
   Time now_ = Time{} + 1h;
   uint64_t revision_ = 0;
   std::string backend_;
+  cluster::Change change_;
   cluster::Ending ending_;
   v1::Tally tally_;
   vm::Command command_;

@@ -3,11 +3,11 @@ rule_files: [../../packaging/alerts.yml]
 evaluation_interval: 15s
 
 tests:
-  - name: a healthy fleet in the middle of a drain, with one controller cut off from the store
+  - name: a healthy fleet in the middle of a drain, with one controller briefly cut off from the store
     interval: 1m
     input_series:
       - { series: 'baton_store_healthy{instance="a"}', values: "1x60" }
-      - { series: 'baton_store_healthy{instance="b"}', values: "0x60" }
+      - { series: 'baton_store_healthy{instance="b"}', values: "1x57 0x3" }
       - { series: 'etcd_mvcc_db_total_size_in_use_in_bytes{job="baton-store"}', values: "79x60" }
       - { series: 'etcd_server_quota_backend_bytes{job="baton-store"}', values: "100x60" }
       - { series: 'up{job="baton-store"}', values: "1x57 0x3" }
@@ -84,6 +84,17 @@ tests:
       - { series: 'up{job="baton",instance="host"}', values: "1x9 0x50" }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="BatonControllerDown",alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{instance="b"}', value: 1 }
+
+  - name: one controller of two cannot reach the store
+    interval: 1m
+    input_series:
+      - { series: 'baton_store_healthy{instance="a"}', values: "1x60" }
+      - { series: 'baton_store_healthy{instance="b"}', values: "0x60" }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BatonControllerWithoutStore",alertstate="firing"})
         eval_time: 60m
         exp_samples:
           - { labels: '{instance="b"}', value: 1 }

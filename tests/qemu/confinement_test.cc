@@ -2,13 +2,18 @@
 #include "qemu/process/confinement.h"
 
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "tests/support/scratch.h"
 
@@ -84,6 +89,23 @@ TEST_P(Confined, ReachesNoOtherProcess) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Qemu, Confined, ::testing::Bool());
+
+// Expected to fail: the bug is open, and among the README's known issues.
+TEST_P(Confined, WithoutLandlockItStillCannotReadTheHostsKey) {
+  bool reads_the_key = false;
+  // To this thread and its children, the kernel has no Landlock.
+  std::thread([&] {
+    sock_filter filter[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                            BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_landlock_create_ruleset, 0, 1),
+                            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
+                            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+    const sock_fprog program{.len = std::size(filter), .filter = filter};
+    ASSERT_EQ(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+    reads_the_key = may_open(key, O_RDONLY);
+  }).join();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reads_the_key), "reads_the_key");
+}
 
 }  // namespace
 }  // namespace baton::qemu

@@ -1,4 +1,5 @@
 // baton-qemu keeps the contract of every VM process, and copes with what only QEMU can do wrong.
+#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 
 #include <bit>
@@ -85,6 +86,23 @@ TEST_F(RealGuest, AFlippedBitNeverPassesForTheSourcesState) {
   const vm::Stopped stopped = mover.stop_copy();
   mover.corrupt_next_chunk(500'000);
   EXPECT_NE(mover.finish(stopped).digest(), stopped.seal().digest());
+}
+
+// Expected to fail: the bug is open, and among the README's known issues.
+TEST_F(RealGuest, AStreamThatQemuRejectsCountsAsCorrupt) {
+  source.start(spec);
+  Mover mover = retry(1);
+  mover.corrupt_next_chunk(0);
+  while (mover.status(0).offset() == 0) mover.copy_devices();
+  const bool corrupt = destination.await(Event::kFailed).corrupt();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(corrupt), "corrupt");
+}
+
+TEST_F(RealGuest, AnArrivingQemuThatIsKilledDoesNotCountAsCorrupt) {
+  begin().copy_devices();
+  ::kill(destination.qemus_pid(), SIGTERM);
+  const Event event = destination.await(Event::kFailed);
+  EXPECT_FALSE(event.corrupt()) << event.failed();
 }
 
 TEST_F(RealGuest, QemuDiesWithItsWatchdogEvenWithNoAgent) {

@@ -76,12 +76,8 @@ def test_a_slow_disk_that_the_guest_has_not_written_does_not_count(disk, start_c
     cluster.run("migrate", "db", *PATIENT)
 
 
-@pytest.mark.xfail(reason="nothing cuts QEMU's flush short")
-def test_a_pause_keeps_its_budget_though_only_the_flush_within_it_is_slow(guest, disk):
-    guest.type("dd if=/bin/busybox of=/dev/vda bs=64k seek=100 count=1 oflag=direct")
-    guest.stat()
+def longest_silence_in_a_migration(guest):
     guest.type("while sleep 0.1; do echo tick; done")
-    disk.writers_flush_s = 4
     guest.cluster.run("migrate", "db", "--pause-budget", "2s", "--no-wait")
     console, longest_silence = guest.cluster.dir / "host-0/run/db/console.log", 0
 
@@ -92,4 +88,23 @@ def test_a_pause_keeps_its_budget_though_only_the_flush_within_it_is_slow(guest,
         return not guest.shown()["migration"]
 
     eventually(has_ended, "the migration to end")
-    assert longest_silence < 3
+    return longest_silence
+
+
+@pytest.mark.xfail(reason="nothing cuts QEMU's flush short")
+def test_a_pause_keeps_its_budget_though_only_qemus_own_flush_is_slow(guest, disk):
+    guest.type("dd if=/bin/busybox of=/dev/vda bs=64k seek=100 count=1 oflag=direct")
+    guest.stat()
+    disk.writers_flush_s = 4
+    assert longest_silence_in_a_migration(guest) < 3
+
+
+@pytest.mark.xfail(reason="nothing cuts QEMU's use of the storage short")
+def test_a_pause_keeps_its_budget_though_the_storage_turns_slow_within_it(guest, disk):
+    cluster = guest.cluster
+    give_test_points(cluster, "host-1")
+    guest.type("while sleep 0.1; do echo tick; done")
+    with held(cluster, "db", "host-1", "host-1", "handover", "--pause-budget", "2s", "--deadline", "10m"):
+        disk.next_read_s, began = 3, time.time()
+    eventually(lambda: b"tick" in (cluster.dir / "host-1/run/db/console.log").read_bytes(), "the guest to run")
+    assert time.time() - began < 3

@@ -169,6 +169,15 @@ def test_a_guest_of_the_last_release_does_not_move_onto_an_older_file_with_other
     await_refusal_by_host_1(cluster, "db")
 
 
+@needs_release("0ce8a3db")
+@pytest.mark.xfail(reason="a host of that release tells its destination nothing about the guest's files")
+def test_a_guest_under_an_agent_of_the_last_release_does_not_move_onto_another_kernel(cluster, images):
+    run_agent_as(cluster, "host-0", programs_of("0ce8a3db") / "baton-host")
+    create(cluster, "db", *EVERY_KIND)
+    replace_with_a_copy(images / "kernel")
+    await_refusal_by_host_1(cluster, "db")
+
+
 def moved_with_a_link_left(old, new):
     old.rename(new)
     old.symlink_to(new.name)

@@ -47,7 +47,7 @@ TEST(Quantities, HaveTheirUsualSpellings) {
 }
 
 TEST(Quantities, ARateThatCouldBeBitsOrBytesIsRefused) {
-  for (const auto* rate : {"100mb/s", "1gb/s"}) EXPECT_THROW(parse_rate(rate), Error) << rate;
+  for (const auto* rate : {"100mb/s", "1gb/s", "100Mib/s", "1Gibps"}) EXPECT_THROW(parse_rate(rate), Error) << rate;
 }
 
 TEST(Quantities, ANumberWithoutAUnitIsRefused) {

@@ -9,8 +9,11 @@
    lost_write: a copy resumes although another has confirmed a write since it stopped.
    stuck:      faults have stopped and the records are right, but the VM does not end up running once, claimed alone.
 
-   With EPOCHS_REPEAT a rollback lets two processes look alike. An agent may then take an old paused copy, which an
-   operator has hidden and brought back, for a newer one that has ended. So only the copies are counted.
+   With EPOCHS_REPEAT processes have no first tokens, so a rollback lets two look alike. An agent may then take an old
+   paused copy, which an operator has hidden and brought back, for a newer one that has ended.
+
+   With MOUNT_FAILS a destination may lose its mount. It need get that back only if it runs the VM, its agent restarts,
+   or another host is gone for good.
 
    WITNESS fails on purpose once the steps that it lists have been taken. The other switches leave out a part of the
    rule, or an assumption, and test_models.py expects them to be caught. */
@@ -61,7 +64,7 @@ byte taken;
 /* A run is one bit, and a later run a higher one. */
 typedef VmProcess {
   unsigned state : 3;
-  unsigned epoch : 3;    /* Stands for all by which a claim describes it: id, lineage, epoch and attempt. */
+  unsigned epoch : 3;    /* Stands for all by which a claim describes it: id, lineage, epoch, attempt and first token. */
   unsigned outdated : 1; /* Another copy has confirmed a write since this one stopped. */
   byte locks             /* The runs whose kernel locks it holds. */
 }
@@ -106,6 +109,7 @@ typedef Agent {
   unsigned shared : 1;
   unsigned granted : 1;     /* A grant for its arriving process is on its way. */
   unsigned destroyed : 1;
+  unsigned unmounted : 1;
   byte this_run
 }
 Agent agent[HOSTS];
@@ -242,16 +246,22 @@ inline list_runs() {
            before_change(x); runs[x].open = runs[x].open & ~(keepers(runs, x) & fenced[x]); \
            runs[x].adopted = runs[x].adopted & runs[x].open; took(FENCE_WRITTEN) }
 
+#define needs_a_claim(x) (agent[x].registered && process[x].state != ABSENT)
+
 proctype Registry(byte h) {
 end:
   do
-  :: d_step { !me.down && !me.registered -> me.registered = 1; list_runs() }
+  :: d_step { !me.down && !me.registered && !me.unmounted -> me.registered = 1; list_runs() }
 #ifndef LISTS_ONCE
   :: d_step { me.registered && (runs[h].open & ~(still_open | me.this_run)) -> list_runs() }
   :: d_step { me.registered && !me.adopted && (runs[h].adopted & me.this_run) -> list_runs() }
 #endif
 #ifndef NO_END_FILES
   :: d_step { me.registered && newest(h).end_unwritten -> everywhere(write_end) }
+#endif
+#ifndef NO_REPORTED_ENDS
+  /* The record carries the end to another host, which writes it. */
+  :: d_step { me.unmounted && newest(h).end_unwritten && sum(needs_a_claim) > 0 -> everywhere(write_end) }
 #endif
   :: write_fence(0)
   :: write_fence(1)
@@ -349,7 +359,7 @@ inline lose_agent() {
   :: else
   fi;
   me.down = 1; me.registered = 0; me.adopted = 0; me.has_claimed = 0; me.asked = 0; me.won = 0; me.alone = 0;
-  me.granted = 0; end_attempt();
+  me.granted = 0; me.unmounted = 0; end_attempt();
   everywhere(forget)
 }
 
@@ -367,6 +377,11 @@ end:
   :: d_step { may_fail && vm.state >= RUNNING && !me.down -> faults++; end_process() }
   :: d_step { !calm && vm.state != ABSENT && me.down -> erase(vm) }
   :: d_step { !calm && powered_off && for_all(is_whole) -> me.destroyed = 1 }
+#ifdef MOUNT_FAILS
+  :: d_step { !calm && me.registered && vm.state == ARRIVING -> me.registered = 0; me.unmounted = 1 }
+  :: d_step { me.unmounted && (!calm || vm.state == RUNNING || !for_all(is_whole)) ->
+              me.registered = 1; me.unmounted = 0 }
+#endif
   /* A destination refuses, or a start is called off. */
   :: d_step { vm.state == ARRIVING || (!calm && vm.state == STARTING) -> end_process() }
   :: d_step { !calm && swaps < SWAPS && me.down ->

@@ -2,7 +2,6 @@
 #include "storage/claimant.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/storage/scripted_host.h"
@@ -22,9 +21,11 @@ claims::Holder copy_of(uint64_t epoch, uint64_t lineage = 1) {
 
 // One run of a host, with a process of the VM "db".
 struct Host {
-  Host(MemoryStorage::Files& files, const ScriptedHost::Setup& setup, uint64_t epoch)
+  Host(MemoryStorage::Files& files, const ScriptedHost::Setup& setup, uint64_t epoch, uint64_t first_token = 0)
       : storage(files, setup), claimant(storage.registry(), VmName{"db"}, !setup.adopted.empty()) {
-    claimant.on_process(copy_of(epoch));
+    claims::Holder process = copy_of(epoch);
+    process.set_first_token(first_token);
+    claimant.on_process(process);
   }
 
   // Lets a few seconds pass. Returns whether the process is then named alone.
@@ -180,7 +181,6 @@ TEST_F(ClaimantTest, TheMachineThatReplacesAFencedOneCopiesTheFenceBeforeAnyClai
   EXPECT_TRUE(b.try_to(Need::kStart));
 }
 
-// Expected to fail: the bug is open, and among the README's known issues.
 TEST_F(ClaimantTest, AHiddenPausedCopyDoesNotResumeInPlaceOfALaterOneWithItsEpoch) {
   const claims::Holder receiver = share();
   b.lose_process();
@@ -189,8 +189,57 @@ TEST_F(ClaimantTest, AHiddenPausedCopyDoesNotResumeInPlaceOfALaterOneWithItsEpoc
   ASSERT_TRUE(later.try_to(Need::kStart));
   later.lose_process();
   Host old{files, {.name = "a", .run = 12, .adopted = {"db"}}, 1};
-  const bool resumes = old.try_to(Need::kResume, receiver);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(resumes), "resumes");
+  EXPECT_FALSE(old.try_to(Need::kResume, receiver));
+  EXPECT_TRUE(old.claimant.is_stale());
+}
+
+// The parameter is the epoch that a store which went back gives to a later process. The paused copy has 2.
+class HiddenPausedCopy : public ClaimantTest, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Epochs, HiddenPausedCopy, testing::Values(1, 2, 3));
+
+TEST_P(HiddenPausedCopy, IsStaleEvenIfTheLaterProcessEndedWithItsAgent) {
+  a.lose_process();
+  ASSERT_TRUE(b.try_to(Need::kStart));
+  c.try_to(Need::kReceive);
+  const claims::Holder receiver = *c.claimant.receiver();
+  b.try_to(Need::kShare, receiver);
+  ASSERT_TRUE(c.try_to(Need::kRun));
+  c.lose_process();
+  Host later{files, {.name = "b", .run = 21, .hidden_lock_id = 1}, GetParam()};
+  ASSERT_TRUE(later.try_to(Need::kStart));
+
+  Host old{files, {.name = "b", .run = 22, .adopted = {"db"}}, 2, b.claimant.first_token()};
+  EXPECT_FALSE(old.try_to(Need::kResume, receiver));
+  EXPECT_TRUE(old.claimant.is_stale());
+  // An operator who adopts it gives the record a new lineage.
+  EXPECT_TRUE(old.try_to(Need::kResume, copy_of(3, /*lineage=*/9)));
+}
+
+TEST_F(ClaimantTest, APausedCopyThatIsKnownByItsFirstTokenResumesUnderALaterAgent) {
+  const claims::Holder receiver = share();
+  b.lose_process();
+  Host next{files, {.name = "a", .run = 11, .adopted = {"db"}}, 1, a.claimant.first_token()};
+  EXPECT_TRUE(next.try_to(Need::kResume, receiver));
+}
+
+TEST_F(ClaimantTest, AnEndThatItsHostCannotWriteIsWrittenByAnyThatNeedsIt) {
+  const claims::Holder receiver = share();
+  EXPECT_FALSE(b.claimant.unwritten_end(receiver.arrived_by()));
+  b.storage.failing = true;
+  b.lose_process();
+  a.lose_process();
+  cluster::VmRecord record;
+  cluster::Leftover& leftover = *record.add_leftovers();
+  *leftover.mutable_unwritten_end() = b.claimant.unwritten_end(receiver.arrived_by()).value();
+
+  // A host speaks only for its own processes.
+  leftover.set_host("c");
+  c.claimant.set_reported_ends(record.leftovers());
+  EXPECT_FALSE(c.try_to(Need::kStart));
+  leftover.set_host("b");
+  c.claimant.set_reported_ends(record.leftovers());
+  EXPECT_TRUE(c.try_to(Need::kStart));
+  EXPECT_TRUE(files.contains("vms/db/ended-b-" + std::to_string(receiver.token())));
 }
 
 TEST_F(ClaimantTest, AMigrationWritesTwoFilesAndNeedsNoWordFromTheSourceAfterTheGrant) {

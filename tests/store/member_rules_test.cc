@@ -402,6 +402,58 @@ TEST(MemberRules, AWitnessMayLackAnErasureOnlyIfItHasEveryEntryOfTheSnapshot) {
   }
 }
 
+TEST(MemberRules, ACopyIsNotBorneOutWhileALogHasEntriesOfItsSnapshotThatNoDiskHasTakenIn) {
+  Report self = waiting("a", 4, 30);
+  self.set_uncompared(true);
+  const KeyDigests keys = {.by_revision = {{7, 70}, {8, 80}}, .current_through = 30, .before_log = {{4, 20}}};
+  const auto disk = [](uint64_t taken_in, uint64_t last_index) {
+    Report other = with_keys(waiting("b", 4, last_index), 8, 80);
+    other.mutable_keys()->set_newest_made_by(taken_in);
+    if (taken_in < last_index) other.mutable_keys()->set_next_write(taken_in + 1);
+    return other;
+  };
+  const auto waits_beside = [&](const Survey& others) {
+    EXPECT_NE(is_borne_out(kJoining, {{{7, 70}}}, keys, others), lacks_witness(self, keys, others));
+    return lacks_witness(self, keys, others);
+  };
+  EXPECT_TRUE(waits_beside({disk(19, 20), waiting("c")}));
+  EXPECT_TRUE(waits_beside({disk(19, 25), disk(18, 18)}));
+  EXPECT_FALSE(waits_beside({disk(19, 25), disk(20, 20)}));
+  EXPECT_FALSE(waits_beside({disk(20, 25), waiting("c")}));
+  EXPECT_FALSE(waits_beside({disk(18, 18), waiting("c")}));
+  EXPECT_FALSE(lacks_witness(allowed(self), keys, {disk(19, 20), waiting("c")}));
+  Report joiner = disk(19, 20);
+  joiner.set_state(Report::JOINING);
+  EXPECT_TRUE(is_borne_out(kJoining, {{{7, 70}}}, keys, {joiner, std::nullopt}));
+  for (const uint64_t next_write : {0, 21}) {
+    Report with_no_such_write = disk(19, 25);
+    with_no_such_write.mutable_keys()->set_next_write(next_write);
+    EXPECT_FALSE(waits_beside({with_no_such_write, waiting("c")}));
+  }
+}
+
+TEST(MemberRules, WholeLogsAreComparedOnlyInTheLatestTermAndBesideAnUncomparedCopy) {
+  const Report self = waiting("a", 4, 20);
+  Report copy = waiting("b", 4, 30);
+  EXPECT_FALSE(compares_whole_log(self, {copy, waiting("c")}));
+  copy.set_uncompared(true);
+  EXPECT_TRUE(compares_whole_log(self, {copy, waiting("c")}));
+  EXPECT_TRUE(compares_whole_log(copy, {self, waiting("c", 3, 40)}));
+  EXPECT_FALSE(compares_whole_log(waiting("c", 3, 40), {self, copy}));
+  EXPECT_FALSE(compares_whole_log(self, {copy, waiting("c", 5, 19)}));
+  EXPECT_FALSE(compares_whole_log(self, {copy, std::nullopt}));
+}
+
+TEST(MemberRules, ACopyThatHasOutrunItsCountFoundsOnlyIfAnotherDiskHasItsKeys) {
+  const KeyDigests keys = {.by_revision = {{7, 70}, {8, 80}}, .last_erasure = 8, .outran_count = true};
+  const Report self = waiting("a", 4, 10);
+  const Report too_old = with_keys(waiting("b", 4, 5), 6, 60);
+  EXPECT_TRUE(lacks_witness(self, keys, {too_old, waiting("c")}));
+  EXPECT_FALSE(lacks_witness(self, keys, {too_old, with_keys(waiting("c", 4, 8), 7, 70)}));
+  EXPECT_FALSE(lacks_witness(allowed(self), keys, {too_old, waiting("c")}));
+  EXPECT_FALSE(lacks_witness(self, keys, {}));
+}
+
 TEST(MemberRules, AJoinersOldCopyMustAgreeWithItsNewOneAndSomeSoundCopyMustHaveItsErasures) {
   const KeyDigests sent = {.by_revision = {{6, 60}, {7, 70}, {8, 80}}, .last_erasure = 7};
   const Report witness = with_keys(kJoining, 7, 70);

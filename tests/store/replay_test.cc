@@ -202,6 +202,7 @@ TEST_F(ReplayTest, ADatabaseIsCurrentUpToTheNextEntryThatWouldWrite) {
   };
   const member::KeyDigests keys = keys_from(erasure);
   EXPECT_EQ(keys.current_through, next_write - 1);
+  EXPECT_EQ(keys.next_write, next_write);
   EXPECT_EQ(keys.last_erasure, keys.newest());
   EXPECT_EQ(keys.before_log, (member::Position{log.back().term(), erasure - 1}));
   EXPECT_EQ(keys_from(next_write).current_through, erasure);
@@ -368,6 +369,17 @@ TEST_F(ReplayTest, SectorsOfZerosThatRecordsFollowDoNotPassForTheLogsEnd) {
       EXPECT_TRUE(summary.is_garbled || summary.is_cut) << size << " bytes at " << at;
     }
   }
+}
+
+TEST_F(ReplayTest, ZerosOverALoneMembersLastConfirmedWriteDoNotPassForATornOne) {
+  commit(create("wiped"));
+  cluster_.kill_all();
+  EXPECT_EQ(member::Disk{cluster_.disk(0)}.damage(), "");
+  const std::filesystem::path segment = cluster_.disk(0) / "live/member/wal/0000000000000000-0000000000000000.wal";
+  std::filesystem::resize_file(segment, 16384);
+  std::filesystem::resize_file(segment, security::read_file(segment).find("wiped"));
+  std::filesystem::resize_file(segment, 16384);
+  EXPECT_TRUE(member::Disk{cluster_.disk(0)}.check().log_is_cut);
 }
 
 TEST_F(ReplayTest, ALastRecordThatIsBadMayHaveBeenTornOnlyIfItFillsASector) {

@@ -17,7 +17,7 @@ DIRECT_IO, DETACH = 1, 2
 class FaultyFile:
     def __init__(self, path):
         self.path = path
-        self.reads_to_fail = self.failed_reads = self.flush_s = 0
+        self.reads_to_fail = self.failed_reads = self.flush_s = self.next_read_s = 0
         # Added for a descriptor that is open for writing.
         self.writers_flush_s = 0
 
@@ -66,6 +66,8 @@ class FaultyFile:
         _, offset, size = struct.unpack_from("<QQI", arguments)
         if operation == WRITE:
             return struct.pack("<2I", os.pwrite(self.file, arguments[40:], offset), 0)
+        delay, self.next_read_s = self.next_read_s, 0
+        time.sleep(delay)
         if self.failed_reads < self.reads_to_fail:
             self.failed_reads += 1
             raise OSError(errno.EIO, "")

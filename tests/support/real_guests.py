@@ -64,14 +64,14 @@ def own_network(bridge, address):
 
 
 @contextlib.contextmanager
-def held(cluster, vm, to, host, phase):
+def held(cluster, vm, to, host, phase, *settings):
     """Begins to move a VM, and yields while the agent of that host, which has test points, stands at the phase."""
     points = cluster.dir / "points"
     (points / "runner.sock").unlink(missing_ok=True)
     (points / f"{host}-{phase}").touch()
     with socket.create_server(str(points / "runner.sock"), family=socket.AF_UNIX) as runner:
         runner.settimeout(PATIENCE_S)
-        migration = cluster.json("migrate", vm, "--to", to, "--no-wait", *PATIENT)["name"]
+        migration = cluster.json("migrate", vm, "--to", to, "--no-wait", *(settings or PATIENT))["name"]
         with runner.accept()[0]:
             yield migration
 

@@ -1,6 +1,7 @@
 // A host's link, shared equally among its migrations' connections and its tenants' flows.
 #include "transport/scheduling/contention.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace baton::transport {
@@ -20,7 +21,7 @@ class ContentionTest : public testing::Test {
     now += tuning.ping_every;
     counted += Bytes{static_cast<uint64_t>((own + others) * link.real())};
     contention.on_delivered(Bytes{static_cast<uint64_t>(own * link.real() / kWithHeaders)});
-    contention.review(now, counted, /*in_flight=*/{}, /*wanted_more=*/!contention.limit().known(), weight);
+    contention.review(now, counted, in_flight, /*wanted_more=*/!contention.limit().known(), weight);
   }
 
   Rate limit_as_share() const { return {contention.limit().bytes_per_s * kWithHeaders / kLink.bytes_per_s}; }
@@ -37,10 +38,23 @@ class ContentionTest : public testing::Test {
     return share;
   }
 
+  // The least share that the host allows itself in the next five seconds, behind a queue and with no tenants.
+  double least_share_alone(double wanted) {
+    double least = wanted;
+    for (int review = 0; review < 20; ++review) {
+      const double own = lower({wanted}, limit_as_share()).bytes_per_s;
+      contention.on_queue(6ms);
+      send(own, 0);
+      least = std::min(least, own);
+    }
+    return least;
+  }
+
   const Tuning tuning;
   Contention contention{tuning};
   Time now = Time{} + 1h;
   Bytes counted = 1_GiB;
+  Bytes in_flight;
 };
 
 TEST_F(ContentionTest, AloneOnItsLinkAHostUsesOneConnectionAndHasNoLimit) {
@@ -154,6 +168,18 @@ TEST_F(ContentionTest, TenantsThatCutTheirDemandByOverHalfHoldTheHostBackOnlyFor
   EXPECT_GT(sum / 16, 0.66);
 }
 
+// An open bug: see journal/bugs/tenants-who-cut-their-demand-hold-a-host-back.md.
+TEST_F(ContentionTest, TenantsThatCutTheirDemandBehindOthersQueueHoldTheHostBackOnlyForSeconds) {
+  send(0, 1);
+  double own = 0;
+  for (int review = 0; review < 48; ++review) {
+    own = lower({0.7}, limit_as_share()).bytes_per_s;
+    contention.on_queue(6ms);
+    send(own, 0.3);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(own, 0.6), "own");
+}
+
 TEST_F(ContentionTest, CrowdedTenantsAreNotForgottenBecauseTheQueueEmptiesEachTimeThatTheyBackOff) {
   send(0, 1);
   for (int review = 0; review < 40; ++review) {
@@ -202,6 +228,26 @@ TEST_F(ContentionTest, BytesThatAreStillInFlightAreNotTakenForOtherTraffic) {
   const Bytes burst = kLink.in(tuning.ping_every);
   contention.review(now + tuning.ping_every, counted + burst, /*in_flight=*/burst, /*wanted_more=*/true, /*weight=*/1);
   EXPECT_FALSE(contention.shares_its_link());
+}
+
+TEST_F(ContentionTest, BytesThatWaitedInASocketAreNotTakenForTenantsWhoWereThenCrowdedOut) {
+  in_flight = 768_KiB;
+  for (int review = 0; review < 4; ++review) send(0.1, 0);
+  for (int review = 0; review < 2; ++review) send(0.1, 0.012);
+  EXPECT_GT(least_share_alone(0.1), 0.09);
+}
+
+TEST_F(ContentionTest, NorIsABurstThatShowsInOnlyOneReview) {
+  for (int review = 0; review < 4; ++review) send(0.1, 0);
+  send(0.1, 0.02);
+  EXPECT_GT(least_share_alone(0.1), 0.09);
+}
+
+TEST_F(ContentionTest, TenantsThatBeginAfterTheMigrationsAreLeftRoomToo) {
+  in_flight = 768_KiB;
+  for (int review = 0; review < 4; ++review) send(0.5, 0);
+  for (int review = 0; review < 2; ++review) send(0.5, 0.5);
+  EXPECT_LT(least_share_alone(0.5), 0.3);
 }
 
 TEST_F(ContentionTest, ItIsLossyForAWhileAfterSteadyLossesButNotAfterOneBurst) {

@@ -16,6 +16,8 @@ void add_host_label_command(CLI::App& host, Context& context) {
     context.print({"Changed: " + absl::StrJoin(response.hosts(), " ") + "\n", to_json(response)});
   });
   const auto set = [&request](const std::string& key, const std::string& value) {
+    if (settings::split_list(key).size() != 1)
+      throw CLI::ValidationError("--set", "the key '" + key + "' has a space, so --remove would take it for two");
     (*request.mutable_set())[key] = value;
   };
   const auto remove = [&request](const std::string& key) { request.add_remove(key); };

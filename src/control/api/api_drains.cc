@@ -9,6 +9,7 @@
 #include "control/requests/selectors.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
+#include "control/status/feasibility.h"
 
 namespace baton::control {
 namespace {
@@ -54,18 +55,6 @@ v1::Drain drain_of_receipt(const Parts& parts, const std::string& name) {
   expired.set_name(name);
   expired.set_state(v1::Drain::EXPIRED);
   return expired;
-}
-
-// The VMs from elsewhere that a drain of these hosts may have to move on. Its cordon would turn some of them back, but
-// any can pause before that.
-Names landing_on(const Names& hosts, const Fleet& fleet) {
-  Names vms;
-  for (const std::string& name : hosts) {
-    for (const Vm* vm : fleet.host(name)->vms) {
-      if (vm->record.attempt().destination() == name && !hosts.contains(vm->owner->name)) vms.insert(vm->name);
-    }
-  }
-  return vms;
 }
 
 // The lowest cap of a host's drains holds, so a late drain could put back one that was raised.
@@ -155,7 +144,9 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
       const absl::StatusOr<Names> hosts =
           select_hosts_to_cordon(request.selector(), request.force(), parts_.context.fleet);
       if (!hosts.ok()) return hosts.status();
-      return parts_.views.rehearsal(describe_drain(request, *hosts), *hosts, landing_on(*hosts, parts_.context.fleet));
+      const v1::Drain drain = describe_drain(request, *hosts);
+      Feasibility feasibility(drain, *hosts, parts_.context, parts_.reports);
+      return parts_.views.rehearsal(drain, *hosts, feasibility);
     });
   }
   parts_.calls.change(

@@ -113,6 +113,10 @@ absl::StatusOr<Names> hosts_to_maintain(Parts& parts, const v1::StartRolloutRequ
       if (host.registered()) hosts->insert(hosts->end(), name);
     }
   }
+  for (const std::string& name : request.selector().hosts()) {
+    if (fleet.host(name)->record.removed())
+      return absl::NotFoundError(fmt::format("host {} has been removed; leave it out, or see `baton host list`", name));
+  }
   std::erase_if(*hosts, [&](const std::string& name) { return fleet.host(name)->record.removed(); });
   if (hosts->empty()) return absl::NotFoundError("there is no host to maintain; see `baton host list`");
   const v1::RolloutLimits limits = describe_rollout(request, parts).rollout().limits();
@@ -354,7 +358,7 @@ void Api::start_rollout(const Caller& caller, v1::StartRolloutRequest request, R
       if (!hosts.ok()) return hosts.status();
       v1::Rollout rollout = describe_rollout(request, parts_).rollout();
       rollout.set_spare_percent(parts_.spare_room.percent_without({}));
-      return rehearse_rollout(std::move(rollout), *hosts, parts_.context.fleet, parts_.placement);
+      return rehearse_rollout(std::move(rollout), *hosts, parts_.context, parts_.reports, parts_.views);
     });
   }
   parts_.calls.change(

@@ -263,6 +263,8 @@ void Drainer::plan() {
     for (auto& [host, source] : job.sources) {
       if (source.stale) survey(source, *drain);
     }
+    job.has_earlier_vms = std::ranges::any_of(
+        job.sources, [](const auto& entry) { return entry.second.has_earlier_vms && entry.second.host->up(); });
   }
   if (jobs_.empty()) publish_demand();
   if (std::exchange(weights_due_, false)) publish();
@@ -306,7 +308,10 @@ void Drainer::survey(Source& source, const Drain& drain) {
     // One that is in doubt has nothing left to send, and lasts for as long as its destination is away.
     const bool sends = record.has_attempt() && record.attempt().state() != cluster::Attempt::ASKED;
     source.sending |= starting || sends;
-    if (starting || sends) open.push_back({starting ? kNotYetWritten : vm->revision, vm->size});
+    if (!starting && !sends) continue;
+    open.push_back({starting ? kNotYetWritten : vm->revision, vm->size});
+    if (!source.has_earlier_vms)
+      source.has_earlier_vms = !standing_of(*vm, drain, context_.fleet, helpers_.placement).goes_last;
   }
   order_departures(source.queue, std::move(scouted), helpers_.reports);
 
@@ -331,8 +336,10 @@ void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
   if (clearing) source.clearing.insert(clearing->name);
   source.running += clearing != nullptr;
   const bool resting = clearing || !can_leave_its_host(vm) || standing.retry_at > context_.clock.now_ms() ||
-                       wait_for_schedule(vm, drain, context_) > 0s;
+                       wait_for_schedule(vm, drain, context_) > 0s ||
+                       (standing.goes_last && jobs_.at(drain.name).has_earlier_vms);
   source.waiting |= resting;
+  source.has_earlier_vms |= !resting && !standing.goes_last;
   if (!resting) source.queue.push_back(&vm);
 }
 

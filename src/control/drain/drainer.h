@@ -46,6 +46,8 @@ class Drainer : public Fleet::Listener {
     size_t running = 0;
     // It has a migration with state to send, whoever started that.
     bool sending = false;
+    // One of its VMs that need not go last is being sent, or may start. See Standing::goes_last.
+    bool has_earlier_vms = false;
     Pipeline pipeline;
     // The hosts that VMs are leaving to make room for this one's.
     Names clearing;
@@ -59,6 +61,8 @@ class Drainer : public Fleet::Listener {
     // See host_order.h. Absent until it has been worked out.
     std::optional<Names> first;
     bool finishing = false;
+    // True of one of its sources that is up, or not yet known.
+    bool has_earlier_vms = true;
     // Its migrations from hosts that were undrained. They count toward its limits until they have ended.
     Names dropped;
     // The urgency of its next VM, and how many places under the fleet's limit it may want when it is next planned.

@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 
 #include "control/state/keys.h"
+#include "hypervisor/backends.h"
 #include "migration/convergence/device_watch.h"
 #include "migration/ownership/record.h"
 
@@ -110,8 +111,10 @@ class Changes {
       const bool has_run_before = after.epoch() > after.first_epoch() + 1;
       if (after.running_run() != 0 && has_run_before) add(Event::VM_RESTARTED, false, about, "it runs again");
     } else if (after.owner() != before.owner()) {
+      // If it did so while it had no agent, only the shared storage knows, and its next host will read that.
+      const char* unless = hypervisor::is_real_guest(after.spec()) ? ", unless it had powered itself off" : "";
       if (after.newly_placed() && vm->owner->record.fenced() && !migration::is_powered_off(before))
-        add(Event::VM_LOST, true, about, "its host was fenced, so it is to start on " + after.owner());
+        add(Event::VM_LOST, true, about, "its host was fenced, so it is to start on " + after.owner() + unless);
     } else if (after.power() != cluster::VmRecord::ON || before.restart_epoch() == before.epoch()) {
       return;
     } else if (shows_end_of_process(before, after)) {

@@ -35,8 +35,7 @@ bool may_report_on(const Host& host, const Vm& vm) {
   return vm.owner == &host || vm.record.attempt().destination() == host.name;
 }
 
-Reports::Reports(Context& context)
-    : context_(context), claims_alarm_(context.timers, [this] { expire_claim_reports(); }) {
+Reports::Reports(Context& context) : context_(context), expiry_alarm_(context.timers, [this] { expire_reports(); }) {
   context.fleet.add_listener(*this);
 }
 
@@ -48,9 +47,11 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
     if (!report.trouble().empty()) vms_[vm->name].trouble = report.trouble();
     on_claim_report(host, *vm, report);
     if (vm->owner == &host) {
-      warnings_.erase(vm->name);
+      const bool had_warning = warnings_.erase(vm->name) > 0;
       const uint64_t silent_epoch = report.unresponsive() ? vm->record.epoch() : 0;
       if (!report.warning().empty()) warnings_[vm->name] = {report.warning(), context_.now(), silent_epoch};
+      if (report.unresponsive()) expiry_alarm_.ring_within(kWarningLasts);
+      if (had_warning || report.unresponsive()) on_news(*vm);
     }
     const cluster::Attempt& attempt = vm->record.attempt();
     if (report.has_progress() && vm->owner == &host && vm->record.has_attempt() &&
@@ -79,24 +80,28 @@ void Reports::on_claim_report(const Host& host, const Vm& vm, const cluster::Hos
   if (vm.owner != &host && is_unclaimed_by_its_owner(vm)) return;
   if (report.has_claim_obstacle()) {
     claims_[vm.name] = {&host, host.record.run(), report.claim_obstacle(), context_.now()};
-    claims_alarm_.ring_within(kWarningLasts);
-    on_claim_news(vm);
+    expiry_alarm_.ring_within(kWarningLasts);
+    on_news(vm);
   } else if (const ClaimReport* last = find(claims_, vm.name); last && last->host == &host) {
     claims_.erase(vm.name);
-    on_claim_news(vm);
+    on_news(vm);
   }
 }
 
-// Every heartbeat repeats an obstacle, but only one says that it has gone, and that one may never arrive here.
-void Reports::expire_claim_reports() {
+// Every heartbeat repeats an obstacle or a warning, but only one says that it has gone, and that one may never arrive
+// here.
+void Reports::expire_reports() {
   Names expired;
-  for (const auto& [name, report] : claims_) {
-    const Time until = report.heard_at + kWarningLasts;
-    context_.now() < until ? claims_alarm_.ring_by(until) : void(expired.insert(name));
-  }
+  const auto has_expired = [&](const auto& entry) {
+    const Time until = entry.second.heard_at + kWarningLasts;
+    const bool stands = context_.now() < until;
+    stands ? expiry_alarm_.ring_by(until) : void(expired.insert(entry.first));
+    return !stands;
+  };
+  std::erase_if(claims_, has_expired);
+  std::erase_if(warnings_, has_expired);
   for (const std::string& name : expired) {
-    claims_.erase(name);
-    if (const Vm* vm = context_.fleet.vm(name)) on_claim_news(*vm);
+    if (const Vm* vm = context_.fleet.vm(name)) on_news(*vm);
   }
 }
 

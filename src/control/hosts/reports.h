@@ -72,8 +72,8 @@ class Reports : public Fleet::Listener {
   // Null unless the VM's owner or destination is up, and has lately said that it cannot claim the VM.
   const cluster::ClaimObstacle* claim_obstacle(const Vm& vm) const;
   bool is_unclaimed_by_its_owner(const Vm& vm) const;
-  // Called when a report may have changed those two.
-  std::function<void(const Vm&)> on_claim_news = [](const Vm&) {};
+  // Called when a report may have changed those two, or is_unresponsive().
+  std::function<void(const Vm&)> on_news = [](const Vm&) {};
   // Whether some VM's claim is refused because of that run.
   bool blocks_a_claim(const std::string& host, uint64_t run) const;
 
@@ -121,7 +121,7 @@ class Reports : public Fleet::Listener {
   };
 
   void on_claim_report(const Host& host, const Vm& vm, const cluster::HostHeartbeat::VmReport& report);
-  void expire_claim_reports();
+  void expire_reports();
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_migration_expired(const std::string& name) override { migrations_.erase(name); }
   void on_drain(const Drain& drain) override { forecasts_.erase(drain.name); }
@@ -145,7 +145,7 @@ class Reports : public Fleet::Listener {
   SendRates present_rates_{3s};
   SendRates usual_rates_{15s};
   std::map<Likeness, Duration> load_times_;
-  Alarm claims_alarm_;
+  Alarm expiry_alarm_;
 };
 
 }  // namespace baton::control

@@ -58,6 +58,14 @@ Duration wait_since(const Vm& vm, uint64_t announced_at, const v1::Overrides& ov
   return notice + until_open(vm.record.policy(), context.wall_ms() + to_ms(notice));
 }
 
+// For one that is due.
+Duration time_due_since(const Vm& vm, uint64_t announced_at, const v1::Overrides& overrides, const Context& context) {
+  if (!keeps_to_schedule(vm, overrides)) return context.clock.since(announced_at);
+  const Duration since_notice = time_since_notice(vm, announced_at, context);
+  if (!vm.record.policy().has_window()) return since_notice;
+  return std::min(since_notice, from_ms(ms_since_opening(vm.record.policy().window(), context.wall_ms())));
+}
+
 std::vector<const Drain*> unfinished_drains_of(const Host& host, const Fleet& fleet) {
   std::vector<const Drain*> drains;
   for (const Cordon* cordon : host.cordons) {
@@ -126,6 +134,36 @@ const Vm* vm_not_yet_due(const Host& host, const Rollout& rollout, const Context
   return waiting.size() == with_windows.size() || have_a_minute_in_common(with_windows) ? waiting.front() : nullptr;
 }
 
+const Vm* vm_awaited_on(const Host& host, const Rollout& rollout, const Context& context) {
+  const auto wait = [&](const Vm* vm) -> Duration {
+    return vm->owner == &host ? wait_for_schedule(*vm, rollout, context) : 0s;
+  };
+  const auto first = std::ranges::min_element(host.vms, {}, wait);
+  return first != host.vms.end() && wait(*first) > 0s ? *first : nullptr;
+}
+
+std::set<uint64_t> ends_of_waits(const Host& host, const Rollout& rollout, const Context& context) {
+  const v1::Overrides& overrides = rollout.stored().overrides();
+  const uint64_t now_ms = context.clock.now_ms();
+  std::set<uint64_t> ends;
+  Duration since_latest = Duration::max();
+  for (const Vm* vm : host.vms) {
+    if (vm->owner != &host || !keeps_to_schedule(*vm, overrides)) continue;
+    if (const Duration wait = wait_for_schedule(*vm, rollout, context); wait > 0s) {
+      ends.insert(now_ms + to_ms(wait));
+    } else {
+      since_latest = std::min(since_latest, time_due_since(*vm, rollout.selected_at(host), overrides, context));
+    }
+  }
+  if (since_latest == Duration::max() || !rollout.hosts_in[v1::RolloutHost::READY].empty()) return ends;
+  const auto waits = [&](const std::string& name) {
+    return vm_awaited_on(context.fleet.hosts().at(name), rollout, context) != nullptr;
+  };
+  if (std::ranges::all_of(rollout.hosts_in[v1::RolloutHost::EMPTYING], waits))
+    ends.insert(now_ms - to_ms(since_latest));
+  return ends;
+}
+
 Duration wait_under_new_drain(const Vm& vm, const v1::Overrides& overrides, const Context& context) {
   Duration wait = wait_since(vm, context.clock.now_ms(), overrides, context);
   if (const Migration* migration = context.fleet.migration(vm.record.migration())) {
@@ -138,11 +176,7 @@ Duration wait_under_new_drain(const Vm& vm, const v1::Overrides& overrides, cons
 
 Duration time_due(const Vm& vm, const Drain& drain, const Context& context) {
   if (wait_for_schedule(vm, drain, context) > 0s) return {};
-  const uint64_t announced_at = announced_on(*vm.owner, drain, context);
-  if (!keeps_to_schedule(vm, drain.stored().overrides())) return context.clock.since(announced_at);
-  const Duration since_notice = time_since_notice(vm, announced_at, context);
-  if (!vm.record.policy().has_window()) return since_notice;
-  return std::min(since_notice, from_ms(ms_since_opening(vm.record.policy().window(), context.wall_ms())));
+  return time_due_since(vm, announced_on(*vm.owner, drain, context), drain.stored().overrides(), context);
 }
 
 bool can_leave_its_host(const Vm& vm) {

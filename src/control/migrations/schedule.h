@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "control/state/context.h"
 
@@ -21,6 +22,11 @@ Duration wait_for_schedule(const Vm& vm, const cluster::MigrationRecord& migrati
 // A VM for whose sake the rollout should not begin this host yet, or null. It waits until all the VMs may move, unless
 // their windows never coincide.
 const Vm* vm_not_yet_due(const Host& host, const Rollout& rollout, const Context& context);
+// Null unless every VM that is left on the host waits for its notice or window. Then, the one that is due first.
+const Vm* vm_awaited_on(const Host& host, const Rollout& rollout, const Context& context);
+// For a host that is begun now: the cluster times at which its VMs come due. If the rollout is idle, it may have
+// waited for those that are due already, so it also has the latest of theirs.
+std::set<uint64_t> ends_of_waits(const Host& host, const Rollout& rollout, const Context& context);
 
 // For a dry run: the wait under a drain that began now.
 Duration wait_under_new_drain(const Vm& vm, const v1::Overrides& overrides, const Context& context);

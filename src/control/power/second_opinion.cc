@@ -13,6 +13,8 @@ constexpr int kHostsInOneQuestion = 100;
 constexpr Duration kLongestBreak = 3s;
 // After this long without a question, as at a controller that was not the planner, the watch begins again.
 constexpr Duration kLongestNeglect = 10s;
+// A handshake that takes longer than this counts as no answer.
+constexpr Duration kTimeToDial = 3500ms;
 
 }  // namespace
 
@@ -66,6 +68,29 @@ void SecondOpinion::ask_a_host(const cluster::Beats& question) {
   const std::string before = last_witness_;
   last_witness_ = sessions_.send_to_next(before, std::move(message));
   witnesses_[last_witness_] = before;
+  follow_up_dials(question, before);
+}
+
+// The first question only makes a witness dial. So it is asked about that host again, whoever's turn it is by then.
+// `before`: the name after which this question's new witness was next.
+void SecondOpinion::follow_up_dials(const cluster::Beats& question, const std::string& before) {
+  const Time now = context_.now();
+  std::erase_if(dials_, [&](const auto& entry) { return now - entry.second > kTimeToDial; });
+  std::map<std::string, cluster::ControllerMessage> follow_ups;
+  for (const cluster::Beat& asked : question.beats()) {
+    if (asked.peer_address().empty()) continue;
+    auto dial = dials_.lower_bound({asked.host(), ""});
+    for (; dial != dials_.end() && dial->first.first == asked.host(); ++dial) {
+      const std::string& earlier = dial->first.second;
+      if (earlier == before || earlier == before_able_witness_) continue;
+      *follow_ups[earlier].mutable_read_beats()->add_beats() = asked;
+    }
+    dials_[{asked.host(), before}] = now;
+  }
+  for (auto& [earlier, message] : follow_ups) {
+    *message.mutable_read_beats()->mutable_asked_at() = question.asked_at();
+    witnesses_[sessions_.send_to_next(earlier, std::move(message))] = earlier;
+  }
 }
 
 void SecondOpinion::on_answer(const Host& witness, const cluster::Beats& answer) {

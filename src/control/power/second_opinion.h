@@ -57,6 +57,7 @@ class SecondOpinion {
 
   void send_questions();
   void ask_a_host(const cluster::Beats& question);
+  void follow_up_dials(const cluster::Beats& question, const std::string& before);
   void take(const cluster::Beats& answer);
 
   Context& context_;
@@ -68,6 +69,8 @@ class SecondOpinion {
   // Only these are listened to. Each has the name after which it was next, by which it can be asked again.
   std::map<std::string, std::string> witnesses_;
   std::optional<std::string> before_able_witness_;
+  // When each recent dial was asked for: by the silent host, and the name after which its witness was next.
+  std::map<std::pair<std::string, std::string>, Time> dials_;
   Alarm alarm_;
 };
 

@@ -315,6 +315,7 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
     cluster::RolloutStepRecord step;
     step.set_state(RolloutHost::EMPTYING);
     step.set_drain(drain->name);
+    for (const uint64_t at : ends_of_waits(*host, rollout, context_)) step.add_tenants_due_at(at);
     put_step(transaction, rollout, host->name, step);
     // It may just have left the selection.
     transaction.conditions.push_back({.key = keys::kHost + host->name, .revision = host->revision});

@@ -2,6 +2,7 @@
 #include "control/rollout/rehearsal.h"
 
 #include "control/requests/calls.h"
+#include "control/status/feasibility.h"
 
 namespace baton::control {
 namespace {
@@ -23,7 +24,9 @@ absl::Status check_reserve(const v1::RolloutLimits& limits, const Names& hosts, 
       limits.reserve_percent(), static_cast<int>(most));
 }
 
-v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Fleet& fleet, const Placement& placement) {
+v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Context& context, const Reports& reports,
+                             const Views& views) {
+  const Fleet& fleet = context.fleet;
   std::vector<const Host*> fullest;
   for (const std::string& name : hosts) {
     fullest.push_back(fleet.host(name));
@@ -31,15 +34,20 @@ v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Flee
   }
   std::ranges::stable_sort(fullest, std::greater{}, &Host::taken);
   fullest.resize(std::min(fullest.size(), kMostRehearsed));
+  v1::Drain each;
+  *each.mutable_settings() = rollout.settings();
+  *each.mutable_overrides() = rollout.overrides();
+  Feasibility feasibility(each, {}, context, reports);
   for (const Host* host : fullest) {
-    const Placement::Unplaced unplaced = placement.rehearse({host->name}, {});
-    if (host->up() && unplaced.empty()) continue;
+    const v1::Drain drain = views.rehearsal(each, {host->name}, feasibility);
+    if (host->up() && drain.blockers().empty()) continue;
     v1::RolloutHost& blocked = *rollout.add_hosts();
     blocked.set_name(host->name);
     blocked.set_rack(host->spec().rack());
     blocked.set_state(v1::RolloutHost::BLOCKED);
-    blocked.set_reason(host->up() ? why_blocked(unplaced[0].first->name, unplaced[0].second, unplaced.size())
-                                  : "it is not up");
+    blocked.set_reason(host->up()
+                           ? why_blocked(drain.blockers(0).vm(), drain.blockers(0).failure(), drain.vms_blocked())
+                           : "it is not up");
   }
   rollout.set_state(v1::Rollout::DRY_RUN);
   rollout.set_hosts_rehearsed(fullest.size());

@@ -15,7 +15,10 @@ store::Condition unchanged(const Rollout& rollout) {
 
 void put_step(store::Transaction& transaction, const Rollout& rollout, const std::string& host,
               const cluster::RolloutStepRecord& step) {
-  swap_in(transaction, step_key(rollout, host), rollout.step(host).revision, step);
+  const RolloutStep& last = rollout.step(host);
+  cluster::RolloutStepRecord next = step;
+  if (next.tenants_due_at().empty()) *next.mutable_tenants_due_at() = last.record.tenants_due_at();
+  swap_in(transaction, step_key(rollout, host), last.revision, next);
 }
 
 absl::StatusOr<NewDrain> plan_drain_of(const Rollout& rollout, const std::string& host, const Context& context) {

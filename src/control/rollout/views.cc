@@ -67,6 +67,39 @@ bool is_slow_to_answer(const RolloutStep& step, const ClusterClock& clock) {
   return step.record.awaits_agent() && clock.since(step.record.reported_at()) >= kTimeToAnswer;
 }
 
+struct NextWork {
+  // The wait, if only notice and windows keep it from moving a VM or beginning a host.
+  std::string tenants;
+  // Of the pending hosts that the reserve leaves room for.
+  bool one_is_due = false;
+};
+
+NextWork next_work(const Rollout& rollout, const v1::RolloutLimits& limits, const Context& context,
+                   SpareRoom& spare_room) {
+  if (!rollout.hosts_in[RolloutHost::READY].empty()) return {};
+  const Vm* awaited = nullptr;
+  for (const std::string& host : rollout.hosts_in[RolloutHost::EMPTYING]) {
+    awaited = vm_awaited_on(context.fleet.hosts().at(host), rollout, context);
+    if (!awaited) return {};
+  }
+  const auto waits_behind_those = [&](const Host& host) {
+    const uint32_t in_rack = rollout.counts_by_rack.at(rollout.members.at(host.name).rack)[RolloutHost::EMPTYING];
+    return rollout.hosts_out() >= limits.max_hosts() ||
+           (limits.max_per_rack() != 0 && in_rack >= limits.max_per_rack());
+  };
+  size_t tried = 0;
+  for (const std::string& name : rollout.hosts_in[RolloutHost::PENDING]) {
+    const Host& host = context.fleet.hosts().at(name);
+    if (!waits_behind_those(host) && spare_room.percent_without({name}) >= limits.reserve_percent()) {
+      awaited = vm_not_yet_due(host, rollout, context);
+      if (!awaited) return {.one_is_due = true};
+    }
+    if (++tried == kMostHostsOfOneState) break;
+  }
+  if (!awaited) return {};
+  return {.tenants = "tenants: " + describe_wait(*awaited, wait_for_schedule(*awaited, rollout, context), context)};
+}
+
 // It also sets `awaits_tenants`.
 std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& view, const Context& context,
                     SpareRoom& spare_room) {
@@ -77,6 +110,8 @@ std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& vie
     return "an operator to find out why the VMs of most of its latest hosts failed to move, and resume it";
   if (view.state() == v1::Rollout::HALTED) return "an operator to look at the failed hosts, and resume it";
   if (view.state() == v1::Rollout::PAUSED) return "an operator to resume it";
+  const NextWork next = stuck.empty() ? next_work(rollout, view.limits(), context, spare_room) : NextWork{};
+  view.set_awaits_tenants(!next.tenants.empty());
   std::vector<const Host*> away;
   for (const std::string& name : rollout.not_back) {
     const Host* host = context.fleet.host(name);
@@ -91,39 +126,38 @@ std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& vie
   }
   if (!stuck.empty()) return wait_for_stuck_hosts(rollout, stuck);
   const v1::Rollout::Counts& counts = view.counts();
+  if (view.awaits_tenants()) return next.tenants;
   if (counts.emptying() > 0) return "";
   if (counts.ready() > 0) return wait_for_workers(rollout, context);
   if (counts.pending() == 0) return counts.blocked() > 0 ? "its blocked hosts" : "";
-  size_t tried = 0;
-  const Vm* not_due = nullptr;
-  for (const std::string& host : rollout.hosts_in[RolloutHost::PENDING]) {
-    if (spare_room.percent_without({host}) >= view.limits().reserve_percent()) {
-      not_due = vm_not_yet_due(context.fleet.hosts().at(host), rollout, context);
-      if (!not_due) return "";
-    }
-    if (++tried == kMostHostsOfOneState) break;
-  }
-  view.set_awaits_tenants(not_due != nullptr);
-  if (not_due) return "tenants: " + describe_wait(*not_due, wait_for_schedule(*not_due, rollout, context), context);
+  if (next.one_is_due) return "";
   return fmt::format("room: {}% must stay free with another host out, and {:.1f}% is free now",
                      view.limits().reserve_percent(), view.spare_percent());
 }
 
-uint64_t last_progress(const Rollout& rollout) {
-  return std::max(rollout.record.resumed_at(), rollout.report_times.empty() ? 0 : *rollout.report_times.rbegin());
+// When it was started or resumed, or its latest wait for tenants ended.
+uint64_t working_since(const Rollout& rollout, const ClusterClock& clock) {
+  const auto later = rollout.due_times.upper_bound(clock.now_ms());
+  return std::max(rollout.record.resumed_at(), later == rollout.due_times.begin() ? 0 : *std::prev(later));
 }
 
-// Nothing until about a window's worth of hosts have been reported since it was last resumed.
+uint64_t last_progress(const Rollout& rollout, const ClusterClock& clock) {
+  return std::max(working_since(rollout, clock), rollout.report_times.empty() ? 0 : *rollout.report_times.rbegin());
+}
+
+// Nothing until about a window's worth of hosts have been reported since it has been working.
 std::optional<Duration> time_left(const Rollout& rollout, const ClusterClock& clock) {
   const size_t out = rollout.hosts_out();
   const size_t to_do = out + rollout.hosts_in[RolloutHost::PENDING].size();
-  const size_t reports = std::min(rollout.report_times.size(), rollout.reports_of_pace());
-  const uint64_t from =
-      reports < rollout.report_times.size() ? *rollout.report_times.begin() : rollout.record.resumed_at();
+  const uint64_t start = working_since(rollout, clock);
+  const auto first = rollout.report_times.upper_bound(start);
+  const auto since_start = static_cast<size_t>(std::distance(first, rollout.report_times.end()));
+  const size_t reports = std::min(since_start, rollout.reports_of_pace());
+  const uint64_t from = reports < since_start ? *first : start;
   if (rollout.state() != v1::Rollout::RUNNING || to_do == 0 || reports == 0 || reports < out) return std::nullopt;
-  const Duration each = from_ms(last_progress(rollout) - from) / static_cast<int64_t>(reports);
+  const Duration each = from_ms(last_progress(rollout, clock) - from) / static_cast<int64_t>(reports);
   const Duration wave = each * static_cast<int64_t>(std::max<size_t>(out, 1));
-  const Duration since = clock.since(last_progress(rollout));
+  const Duration since = clock.since(last_progress(rollout, clock));
   // That pace no longer holds.
   if (since > static_cast<int64_t>(Rollout::kWindowsOfPace) * wave) return std::nullopt;
   return each * static_cast<int64_t>(to_do) - std::min(since, wave / 2);
@@ -141,8 +175,8 @@ v1::Rollout RolloutViews::summary(const Rollout& rollout) const {
   *view.mutable_settings() = stored.settings();
   if (stored.has_overrides()) *view.mutable_overrides() = stored.overrides();
   view.set_hosts_not_back(rollout.not_back.size());
-  if (const auto left = time_left(rollout, context.clock)) view.set_seconds_left(to_seconds(*left));
-  if (!rollout.is_over()) view.set_seconds_since_progress(to_seconds(context.clock.since(last_progress(rollout))));
+  if (!rollout.is_over())
+    view.set_seconds_since_progress(to_seconds(context.clock.since(last_progress(rollout, context.clock))));
   view.set_created_at(stored.created_at());
   view.set_finished_at(stored.finished_at());
   *view.mutable_counts() = counts_by([&](RolloutHost::State state) { return rollout.hosts_in[state].size(); });
@@ -150,6 +184,8 @@ v1::Rollout RolloutViews::summary(const Rollout& rollout) const {
   const Names stuck = stuck_hosts(rollout, context);
   view.set_hosts_stuck(stuck.size());
   view.set_waiting_for(wait_of(rollout, stuck, view, context, spare_room));
+  const std::optional<Duration> left = time_left(rollout, context.clock);
+  if (left && !view.awaits_tenants()) view.set_seconds_left(to_seconds(*left));
   return view;
 }
 

@@ -53,6 +53,7 @@ void index_step(Rollout& rollout, const std::string& host, const cluster::Rollou
   if (step.state() == RolloutHost::FAILED) rollout.failures_by_round[step.round()] += present ? 1 : -1;
   if (step.awaits_agent()) set(rollout.awaiting_agents, host);
   if (step.reported_at() != 0 && step.state() != RolloutHost::BLOCKED) set(rollout.report_times, step.reported_at());
+  for (const uint64_t at : step.tenants_due_at()) set(rollout.due_times, at);
   if (step.state() != RolloutHost::READY) return;
   set(rollout.ready, Rollout::Ready{step.renewed_at() + step.lease_ms(), XXH3_64bits(host.data(), host.size()), host});
 }

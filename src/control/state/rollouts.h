@@ -65,6 +65,8 @@ struct Rollout {
   store::Revision last_done = 0;
   // The cluster times of the latest reports since it was last resumed: one more than the pace is taken over, at most.
   std::multiset<uint64_t> report_times;
+  // Every step's tenants_due_at.
+  std::multiset<uint64_t> due_times;
   // What its selector names.
   std::set<std::string> named_hosts;
   std::set<std::string> named_racks;

@@ -15,7 +15,7 @@ constexpr Duration kTimeToStart = 10s;
 DownVms::DownVms(Context& context, Reports& reports)
     : context_(context), reports_(reports), alarm_(context.timers, [this] { count_overdue(); }) {
   context.fleet.add_listener(*this);
-  reports.on_claim_news = [this](const Vm& vm) { judge(vm); };
+  reports.on_news = [this](const Vm& vm) { judge(vm); };
 }
 
 void DownVms::on_host(const Host& host) {
@@ -44,6 +44,7 @@ std::optional<DownVms::Cause> DownVms::cause_for(const Vm& vm) const {
   if (!vm.owner->up()) return kHostUnreachable;
   if (!vm.record.start_failures().empty()) return kStartFailed;
   if (vm.record.attempt().state() == cluster::Attempt::ASKED) return kInDoubt;
+  if (reports_.is_unresponsive(vm)) return kHung;
   if (vm.record.running_run() != vm.owner->record.run()) return kNotStarted;
   // Without its claim it cannot resume after a failed handover, nor confirm a write.
   if (reports_.is_unclaimed_by_its_owner(vm)) return kUnclaimed;

@@ -12,9 +12,19 @@ namespace baton::control {
 
 class DownVms : private Fleet::Listener {
  public:
-  enum Cause { kHostUnreachable, kHostFenced, kStartFailed, kNotFound, kInDoubt, kNotStarted, kUnclaimed, kCauses };
+  enum Cause {
+    kHostUnreachable,
+    kHostFenced,
+    kStartFailed,
+    kNotFound,
+    kInDoubt,
+    kNotStarted,
+    kUnclaimed,
+    kHung,
+    kCauses
+  };
   static constexpr std::array<const char*, kCauses> kNames{
-      "host_unreachable", "host_fenced", "start_failed", "not_found", "in_doubt", "not_started", "unclaimed"};
+      "host_unreachable", "host_fenced", "start_failed", "not_found", "in_doubt", "not_started", "unclaimed", "hung"};
 
   DownVms(Context& context, Reports& reports);
 

@@ -36,6 +36,12 @@ int tries_allowed_beside_room(v1::Reason reason, const Fleet& fleet) {
   return reason == v1::REASON_PEER_LOST ? 20 + static_cast<int>(fleet.hosts().size()) : tries_allowed(reason);
 }
 
+// Its host's part then depends on what the other hosts have left, and may be less than the VM's state regrows by.
+bool shares_a_cap(const Vm& vm, const Drain& drain, const Fleet& fleet) {
+  if (drain.hosts.size() < 2 || !vm.owner) return false;
+  return Fleet::drain_cap(drain).known() || fleet.rack_cap(vm.owner->spec().rack()).known();
+}
+
 }  // namespace
 
 bool is_for_lack_of_a_host(const v1::Failure& failure) {
@@ -70,6 +76,11 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
     const bool found_no_host = latest->reason() == v1::REASON_INCOMPATIBLE && migration.attempts() == 0;
     const v1::Reason reason = found_no_host ? v1::REASON_NO_CAPACITY : latest->reason();
     const int count = ++failures[reason];
+    if (reason == v1::REASON_DEADLINE && count == tries_allowed(reason) && !drain.record.out_of_time() &&
+        shares_a_cap(vm, drain, fleet)) {
+      standing.goes_last = true;
+      continue;
+    }
     if (count >= tries_allowed_beside_room(reason, fleet)) return {.blocked_by = latest};
     if (count >= tries_allowed(reason)) tried_enough = latest;
   }

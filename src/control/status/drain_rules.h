@@ -13,6 +13,8 @@ struct Standing {
   uint64_t retry_at = 0;
   // It is blocked only because no host can take it now.
   bool lacks_a_host = false;
+  // It has had its tries with a part of a cap, and gets one more when the drain's other VMs no longer need that cap.
+  bool goes_last = false;
 };
 
 // For a VM that is on one of the drain's hosts and is not migrating.

@@ -27,6 +27,8 @@ std::optional<v1::Failure> why_stuck(const Vm& vm, const Reports& reports) {
   if (const auto* obstacle = reports.claim_obstacle(vm)) return failure(v1::REASON_PEER_LOST, obstacle->why());
   if (const std::string warning = reports.warning_on(vm); warning.find(migration::kCannotMigrate) != std::string::npos)
     return failure(v1::REASON_DEVICE, warning);
+  if (const auto& starts = vm.record.start_failures(); !starts.empty() && !vm.record.deleting())
+    return failure(v1::REASON_NO_CAPACITY, migration::describe(*starts.rbegin()));
   const cluster::Attempt& attempt = vm.record.attempt();
   if (attempt.state() != cluster::Attempt::ASKED) return std::nullopt;
   return failure(v1::REASON_PEER_LOST,
@@ -35,23 +37,30 @@ std::optional<v1::Failure> why_stuck(const Vm& vm, const Reports& reports) {
 
 }  // namespace
 
-Feasibility::Feasibility(const v1::Drain& drain, const Names& hosts, const Context& context, const Reports& reports)
+Feasibility::Feasibility(const v1::Drain& drain, Names hosts, const Context& context, const Reports& reports)
     : context_(context),
       fleet_(context.fleet),
       reports_(reports),
       settings_(drain.settings()),
       overrides_(drain.overrides()),
       drain_cap_(Rate::of(Bytes{drain.limits().cap_bytes_per_s()}, 1s)),
-      time_limit_(from_ms(drain.limits().time_limit_ms())) {
-  const Fleet& fleet = context.fleet;
-  bool all_declared = true;
-  for (const auto& [name, host] : fleet.hosts()) {
-    if (!host.up() || host.cordoned() || hosts.contains(name)) continue;
-    racks_with_destinations_.insert(host.spec().rack());
-    all_declared &= fleet.link_capacity(host).known();
-    fastest_destination_ = std::max(fastest_destination_, fleet.link_capacity(host));
+      time_limit_(from_ms(drain.limits().time_limit_ms())),
+      hosts_(std::move(hosts)) {
+  for (const auto& [name, host] : fleet_.hosts()) {
+    if (!is_destination(host)) continue;
+    ++destinations_by_rack_[host.spec().rack()];
+    ++destinations_by_link_[fleet_.link_capacity(host)];
   }
-  if (!all_declared) fastest_destination_ = {};
+}
+
+Rate Feasibility::fastest_destination(const Host& source) const {
+  Rate fastest;
+  for (const auto& [link, count] : destinations_by_link_) {
+    if (count == 1 && is_destination(source) && link == fleet_.link_capacity(source)) continue;
+    if (!link.known()) return {};
+    fastest = link;
+  }
+  return fastest;
 }
 
 Feasibility::Limit Feasibility::slowest_limit(const Host& source) const {
@@ -68,8 +77,10 @@ Feasibility::Limit Feasibility::slowest_limit(const Host& source) const {
     if (other && !is_over(other->stored())) consider(payload_of(Fleet::drain_cap(*other)), "another drain's cap");
   }
   consider(payload_of(fleet_.link_capacity(source)), "its host's link");
-  if (!racks_with_destinations_.contains(rack)) consider(payload_of(fleet_.uplink_capacity(rack)), "its rack's uplink");
-  consider(payload_of(fastest_destination_), "the fastest destination's link");
+  const size_t* in_rack = find(destinations_by_rack_, rack);
+  if (!in_rack || (*in_rack == 1 && is_destination(source)))
+    consider(payload_of(fleet_.uplink_capacity(rack)), "its rack's uplink");
+  consider(payload_of(fastest_destination(source)), "the fastest destination's link");
   if (!fleet_.link_capacity(source).known()) {
     consider(Rate::of(Bytes{reports_.of_host(source.name).backlog.bytes_per_s()}, 1s),
              "its host's link, as last measured,");

@@ -11,8 +11,9 @@ namespace baton::control {
 
 class Feasibility {
  public:
-  // Takes one look at every host.
-  Feasibility(const v1::Drain& drain, const Names& hosts, const Context& context, const Reports& reports);
+  // Takes one look at every host. Neither `hosts` nor a VM's own source count as its destinations, so one that is given
+  // no hosts serves for a drain of any single host.
+  Feasibility(const v1::Drain& drain, Names hosts, const Context& context, const Reports& reports);
 
   // A VM that has none uses up some of its source's time under the drain's time limit.
   std::optional<v1::Failure> obstacle_to(const Vm& vm, const Host& source);
@@ -26,6 +27,9 @@ class Feasibility {
     const char* what = "";
   };
 
+  bool is_destination(const Host& host) const { return host.up() && !host.cordoned() && !hosts_.contains(host.name); }
+  // Unknown unless every destination's link is declared.
+  Rate fastest_destination(const Host& source) const;
   Limit slowest_limit(const Host& source) const;
   std::optional<v1::Failure> obstacle_to_one_migration(const Vm& vm, const Host& source) const;
 
@@ -38,9 +42,9 @@ class Feasibility {
   // Zero if there is none.
   const Duration time_limit_;
   std::map<const Host*, Duration> time_used_;
-  // Unknown unless every destination's link is declared.
-  Rate fastest_destination_;
-  Names racks_with_destinations_;
+  const Names hosts_;
+  std::map<Rate, size_t> destinations_by_link_;
+  std::map<std::string, size_t> destinations_by_rack_;
 };
 
 }  // namespace baton::control

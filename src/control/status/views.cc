@@ -295,6 +295,9 @@ v1::Migration Views::of(const Migration& migration) const {
     *view.mutable_tally() = combined(migration.record.earlier(), report.progress.tally());
     view.mutable_tally()->set_pause_us(std::max(view.tally().pause_us(), migration.stored().tally().pause_us()));
   }
+  // The destination completes a migration, and its figure stands in until the source's has come.
+  if (view.tally().pause_us() == 0 && migration.record.destination_pause_us() != 0)
+    view.mutable_tally()->set_pause_us(migration.record.destination_pause_us());
   const Vm* vm = fleet_.vm(view.vm());
   if (is_finished(view) || !vm) return view;
   view.set_in_doubt(in_doubt(*vm) && !migration.record.released_vm());

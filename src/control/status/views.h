@@ -9,6 +9,8 @@
 
 namespace baton::control {
 
+class Feasibility;
+
 class Views {
  public:
   Views(const Context& context, const Reports& reports, const Placement& placement, const Quorum& quorum)
@@ -30,8 +32,8 @@ class Views {
   const v1::Drain& recent_count(const Drain& drain) const;
   // For how long a running drain has moved no VM, though notice and windows allowed it to.
   Duration standstill_of(const Drain& drain) const;
-  // The answer to a dry run of this drain. `landing` has the VMs that are yet to reach its hosts from others.
-  v1::Drain rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const;
+  // The answer to a dry run of this drain.
+  v1::Drain rehearsal(v1::Drain drain, const Names& hosts, Feasibility& feasibility) const;
   // The last record of a drain that has nothing more to try: FINISHED if every VM moved, and otherwise INCOMPLETE.
   cluster::DrainRecord completed(const Drain& drain) const;
   // The same at its time limit, while it still waits for something. It is INCOMPLETE, whatever has moved.

@@ -52,6 +52,18 @@ void count_unrecorded_vms(v1::Drain& view, const Host& host, const Context& cont
   }
 }
 
+// The VMs from elsewhere that a drain of these hosts may have to move on. Its cordon would turn some of them back, but
+// any can pause before that.
+Names landing_on(const Names& hosts, const Fleet& fleet) {
+  Names vms;
+  for (const std::string& name : hosts) {
+    for (const Vm* vm : fleet.host(name)->vms) {
+      if (vm->record.attempt().destination() == name && !hosts.contains(vm->owner->name)) vms.insert(vm->name);
+    }
+  }
+  return vms;
+}
+
 v1::Failure source_is_down(const Host& host) {
   v1::Failure failure;
   failure.set_reason(v1::REASON_PEER_LOST);
@@ -421,10 +433,10 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
   return record;
 }
 
-v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const {
+v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, Feasibility& feasibility) const {
+  const Names landing = landing_on(hosts, fleet_);
   drain.set_vms_total(landing.size());
   drain.set_state(v1::Drain::DRY_RUN);
-  Feasibility feasibility(drain, hosts, context_, reports_);
   const auto for_all = quorum_.is_lost() ? std::optional{voters_are_away(quorum_)} : std::nullopt;
   std::set<const Vm*> judged;
   for (const auto& [vm, failure] : placement_.rehearse(hosts, landing)) {

@@ -159,6 +159,16 @@ void ProcessHypervisor::kill(const VmName& vm) {
   if (const auto found = processes_.find(vm); found != processes_.end()) found->second->kill();
 }
 
+// On the launcher, which makes the folder first.
+void ProcessHypervisor::write_note(const VmName& vm, const std::string& name, const std::string& bytes) {
+  boost::asio::post(workers_->launcher,
+                    [folder = RunFolder(options_.run_dir / vm.value), name, bytes] { folder.write_note(name, bytes); });
+}
+
+std::string ProcessHypervisor::read_note(const VmName& vm, const std::string& name) const {
+  return RunFolder(options_.run_dir / vm.value).read_note(name);
+}
+
 void ProcessHypervisor::forget(const VmName& vm) {
   boost::asio::post(*disk_worker_, [files = CheckpointFiles(options_.data_dir, vm)] { remove_checkpoints(files); });
 }

@@ -48,6 +48,8 @@ class ProcessHypervisor final : public Hypervisor {
   void launch(const VmName& vm, const std::string& backend) override;
   void send(const VmName& vm, vm::Command command) override;
   void kill(const VmName& vm) override;
+  void write_note(const VmName& vm, const std::string& name, const std::string& bytes) override;
+  std::string read_note(const VmName& vm, const std::string& name) const override;
   void forget(const VmName& vm) override;
   std::vector<VmName> checkpoints() const override;
   DirtyLog& dirty_log(const VmName& vm) override;

@@ -7,6 +7,7 @@
 #include <sys/un.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "base/system_error.h"
 
@@ -79,6 +80,17 @@ std::optional<pid_t> RunFolder::noted_pid() const {
   pid_t pid = 0;
   std::ifstream(path_ / kLockFile) >> pid;
   return pid > 0 ? std::optional(pid) : std::nullopt;
+}
+
+void RunFolder::write_note(const std::string& name, const std::string& bytes) const {
+  const std::filesystem::path note = path_ / name;
+  const std::filesystem::path draft = path_ / (name + ".new");
+  const bool written = !bytes.empty() && (std::ofstream(draft) << bytes).flush();
+  if (!written || ::rename(draft.c_str(), note.c_str()) != 0) ::unlink(note.c_str());
+}
+
+std::string RunFolder::read_note(const std::string& name) const {
+  return (std::ostringstream() << std::ifstream(path_ / name).rdbuf()).str();
 }
 
 Descriptor RunFolder::listen(const char* socket) const {

@@ -37,6 +37,10 @@ class RunFolder {
   static void note_own_pid(int lock);
   std::optional<pid_t> noted_pid() const;
 
+  // Replaces a small file in one step. If `bytes` is empty or cannot be written, it removes the file.
+  void write_note(const std::string& name, const std::string& bytes) const;
+  std::string read_note(const std::string& name) const;
+
   // Neither blocks. The first throws std::system_error, and the second is empty if nothing listens.
   Descriptor listen(const char* socket) const;
   Descriptor connect(const char* socket) const;

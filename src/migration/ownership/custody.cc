@@ -265,6 +265,9 @@ Time Custody::advance_destination(Time now, Actions& actions) {
   if (claim_.holds_alone()) destination_->on_claimed(actions);
   if (would_withhold_turn(now) && claim_.is_cut_off(now, kTurnWaitsForStorage))
     destination_->drop_for_storage(claim_.obstacle().why(), actions);
+  // Storage that is full or read-only can still be read.
+  if (const std::string obstacle = claim_timer_.obstacle(now, kTurnWaitsForStorage); !obstacle.empty())
+    destination_->drop_for_storage(obstacle, actions);
   const Time due = destination_->advance(now, actions);
   if (destination_->ending() && process_ == Process::kIncoming) {
     process_ = Process::kSpent;

@@ -10,12 +10,15 @@ using Need = storage::Claimant::Need;
 
 Time Custody::advance_claim(Time now, Actions& actions) {
   claim_.keep_checking(needs_storage_soon());
+  claim_.set_reported_ends(record().leftovers());
   const Need need = claim_needed();
   const bool has_successor = need == Need::kShare || need == Need::kResume || need == Need::kResumeIfNeverRun;
+  const bool had_calls_left = claim_.has_calls_left();
   const Time due = claim_.advance(now, need, has_successor ? successor() : claims::Holder{});
   follow_claim(actions);
   const cluster::ClaimObstacle& obstacle = claim_.obstacle();
-  if (obstacle.why() == noted_obstacle_) return due;
+  // An end may turn out to need no call, and then no answer wakes what waits for it.
+  if (obstacle.why() == noted_obstacle_) return had_calls_left && !claim_.has_calls_left() ? now : due;
   noted_obstacle_ = obstacle.why();
   if (!obstacle.why().empty()) {
     actions.note(obstacle.has_claimed_by() ? "claim_refused" : "claim_delayed", obstacle.why());
@@ -93,6 +96,7 @@ void Custody::recognize(const vm::Standing& standing) {
   claims::Holder adopted = holder(standing.epoch(), standing.arrived_by());
   adopted.set_vm_id(standing.identity().vm_id());
   adopted.set_lineage(standing.identity().lineage());
+  adopted.set_first_token(standing.identity().first_token());
   claim_.on_process(std::move(adopted));
 }
 
@@ -124,14 +128,18 @@ bool Custody::awaits_claim(const Change& change) const {
     case Change::ARM:
     case Change::CLAIM:
       return !claim_.holds_alone();
+    case Change::RELEASE: {
+      // An earlier run's end may be only in the record. This run's registration takes its place.
+      const auto has_end = [this](const cluster::Leftover& each) {
+        return host_.name.is(each.host()) && each.has_unwritten_end();
+      };
+      return !claim_.settled() || (!claim_.registered() && std::ranges::any_of(record().leftovers(), has_end));
+    }
     case Change::CLOSE:
-    case Change::RELEASE:
     case Change::START_FAILED:
     case Change::POWERED_OFF:
       return !claim_.settled();
     case Change::REFUSE:
-      // A real guest's source can shut this host out by its own claim, so it need not wait for a mount that has failed.
-      if (change.ending().never_granted() && !claim_.obstacle().why().empty()) return false;
       // Its registration is what shows that the processes of the host's earlier runs have ended.
       return !claim_.settled() || !(claim_.registered() || host_.run.is(record().attempt().destination_run()));
     case Change::REMOVE:
@@ -141,8 +149,14 @@ bool Custody::awaits_claim(const Change& change) const {
   }
 }
 
-// A migration that has failed must not be shown as running, and take new settings, for as long as the storage is away.
+// What the store may hear while that change waits for the storage.
 Custody::Wish Custody::notice_of(Change waiting) const {
+  // No other host should wait for this one's mount. It can write the end itself, or shut a real guest's copy out.
+  if (waiting.kind() == Change::REFUSE && !claim_.obstacle().why().empty()) {
+    if (auto end = claim_.unwritten_end(waiting.attempt())) *waiting.mutable_unwritten_end() = *std::move(end);
+    if (waiting.has_unwritten_end() || waiting.ending().never_granted()) return waiting;
+  }
+  // A migration that has failed must not be shown as running, and take new settings, while the storage is away.
   const bool ends_attempt = waiting.kind() == Change::CLOSE || waiting.kind() == Change::REFUSE;
   const bool is_news = record().attempt().state() == cluster::Attempt::ARMED && !record().attempt().has_aborted();
   if (!ends_attempt || waiting.ending().retry() || !is_news) return std::nullopt;
@@ -172,6 +186,7 @@ Custody::Wish Custody::start_once_claimed(Actions& actions) {
   }
   process_ = Process::kSilent;
   newest_epoch_started_ = next_start_->epoch();
+  next_start_->mutable_identity()->set_first_token(claim_.first_token());
   if (!next_start_->first_boot()) actions.note("recovering");
   actions.add(action::Launch{hypervisor::backend_of(record().spec())});
   *actions.to_vm({}).mutable_start() = *std::exchange(next_start_, std::nullopt);

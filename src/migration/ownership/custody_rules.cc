@@ -159,6 +159,7 @@ Custody::Wish Custody::receive(Actions& actions) {
   vm::Receive& receive = *actions.to_vm(destination_->attempt()).mutable_receive();
   *receive.mutable_spec() = record().spec();
   *receive.mutable_identity() = identity();
+  receive.mutable_identity()->set_first_token(claim_.first_token());
   receive.set_epoch(record().epoch() + 1);
   return std::nullopt;
 }
@@ -218,7 +219,9 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
     }
     if (view_.start_held()) return change(Change::STOPPED, 0);
     resume_once_claimed(now, actions);
-    return std::nullopt;
+    // The handover is no longer in doubt, so the VM would be listed as running while it waits for the storage.
+    const bool awaits_storage = !claim_.obstacle().why().empty() && !claim_.obstacle().has_claimed_by();
+    return awaits_storage && record().running_run() != 0 ? Wish{change(Change::STOPPED, 0)} : std::nullopt;
   }
   follow_power(now, actions);
   if (process_ == Process::kDying) return std::nullopt;

@@ -56,6 +56,13 @@ bool fail_attempt(VmRecord& record, Ending ending) {
   return true;
 }
 
+bool refuse(VmRecord& record, const HostName& host, const Change& change) {
+  fail_attempt(record, change.ending());
+  const auto leftover = std::ranges::find(*record.mutable_leftovers(), host.value, &cluster::Leftover::host);
+  if (change.has_unwritten_end()) *leftover->mutable_unwritten_end() = change.unwritten_end();
+  return true;
+}
+
 bool note_abort(Attempt& attempt, const Ending& ending) {
   // One that was never armed can be withdrawn, and one that is asked about is its destination's to decide.
   if (attempt.state() != Attempt::ARMED || attempt.has_aborted()) return false;
@@ -107,7 +114,7 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
       // Rule 3. A source that asked has given up or lost its process, so it can no longer promise anything.
       return source && record.attempt().state() != Attempt::ASKED && fail_attempt(record, change.ending());
     case Change::REFUSE:
-      return destination && fail_attempt(record, change.ending());
+      return destination && refuse(record, host, change);
     case Change::ABORT:
       return (source || destination) && note_abort(*record.mutable_attempt(), change.ending());
     case Change::CLAIM:

@@ -79,8 +79,13 @@ void Destination::on_link_down(Time now, const std::string& why, LinkFailure fai
   lost_source_ = stage_ >= Stage::kClaiming;
   if (failure != LinkFailure::kBroken || !can_resume()) return drop_for_lost_link(why, actions);
   interruption_ = Interruption{now, why};
-  turn_.reset();
+  cancel_turn(actions);
   actions.add(action::Revoke{});
+}
+
+// No pause will follow, so the process is to give back the real-time priority that it took for one.
+void Destination::cancel_turn(Actions& actions) {
+  if (std::exchange(turn_, std::nullopt)) actions.to_vm(attempt_).mutable_stand_down();
 }
 
 // Admitting the new link revokes the old one, and waits for any landing that is under way. So the counts are final
@@ -88,7 +93,7 @@ void Destination::on_link_down(Time now, const std::string& why, LinkFailure fai
 void Destination::resume(const peer::Resume& resume, Actions& actions) {
   resumes_ = resume.number();
   interruption_.reset();
-  turn_.reset();
+  cancel_turn(actions);
   actions.add(action::Admit{});
   peer::Resumed& resumed = *actions.to_peer(attempt_).mutable_resumed();
   resumed.set_number(resumes_);
@@ -113,10 +118,7 @@ void Destination::on_frame(const peer::Frame& frame, uint32_t channel, Actions& 
   if (frame.has_resume() && accepts(frame.resume())) return resume(frame.resume(), actions);
   if (frame.has_grant()) return on_grant(frame.grant(), actions);
   if (frame.has_abort()) return drop(ending_of(frame.abort()), actions);
-  if (frame.has_turn_over()) {
-    if (std::exchange(turn_, std::nullopt)) actions.to_vm(attempt_).mutable_stand_down();
-    return;
-  }
+  if (frame.has_turn_over()) return cancel_turn(actions);
   if (stage_ >= Stage::kClaiming || (stage_ == Stage::kReceiving && take_frame(frame, channel, actions))) return;
   // Padding may trail the last of the state on another channel.
   if (frame.has_chunk() && is_padding(frame.chunk())) return;

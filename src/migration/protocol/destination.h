@@ -124,6 +124,7 @@ class Destination {
 
   bool can_resume() const { return resumable_ && stage_ == Stage::kReceiving && !finish_; }
   void resume(const peer::Resume& resume, Actions& actions);
+  void cancel_turn(Actions& actions);
   void drop_for_lost_link(const std::string& why, Actions& actions);
   bool take_frame(const peer::Frame& frame, uint32_t channel, Actions& actions);
   void on_loading(const vm::Loading& loading, Actions& actions);

@@ -42,6 +42,12 @@ std::filesystem::path find_qemu() {
                               const std::vector<int>& inherited, int errors, Confinement& confinement) {
   // A guest must never run without its watchdog.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
+  // If the agent exits while any process of the VM is stopped, the kernel sends them all SIGHUP. To ignore it would not
+  // do, since QEMU installs a handler that exits.
+  sigset_t hangup;
+  ::sigemptyset(&hangup);
+  ::sigaddset(&hangup, SIGHUP);
+  ::pthread_sigmask(SIG_BLOCK, &hangup, nullptr);
   for (const int fd : {hypervisor::kChannelFd, hypervisor::kAgentListenerFd}) ::fcntl(fd, F_SETFD, FD_CLOEXEC);
   for (const int fd : inherited) ::fcntl(fd, F_SETFD, 0);
   ::dup2(errors, STDERR_FILENO);

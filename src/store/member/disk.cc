@@ -43,24 +43,23 @@ void sync_path(const fs::path& path) {
 
 // Beside its database, a copy may have one that a leader has sent and that etcd has yet to switch to. Its name is the
 // index that it stands for. etcd never switches to one that its own database has overtaken, but leaves it for a while.
-Findings check_copy(const fs::path& copy) {
+Findings check_copy(const fs::path& copy, bool whole_log = false) {
   if (fs::exists(copy / kDamageMark)) return {copy.string() + " has other keys or values than the rest of the store"};
   const LogSummary summary = summarize_log(copy);
   const std::deque<raftpb::Entry> log = read_entries(copy);
-  Findings found =
-      check_against_log(copy / "member/snap/db", Erasures{copy}, log, summary.last.index, summary.commit_index);
+  const uint64_t through = whole_log ? summary.last.index : summary.commit_index;
+  Findings found = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summary.last.index, through);
   const uint64_t applied = found.applied_index;
   std::error_code missing;
   for (const fs::directory_entry& file : fs::directory_iterator{copy / "member/snap", missing}) {
     const std::string name = file.path().filename();
     if (!found.damage.empty() || !name.ends_with(".snap.db")) continue;
     if (uint64_t index = 0; absl::SimpleHexAtoi(name.substr(0, name.find('.')), &index) && index <= applied) continue;
-    Findings sent = check_against_log(file, Erasures{copy}, log, UINT64_MAX, summary.commit_index);
+    Findings sent = check_against_log(file, Erasures{copy}, log, UINT64_MAX, through);
     if (!sent.damage.empty() || sent.applied_index > found.applied_index) found = std::move(sent);
   }
   // A leader may have replaced the entries that this log does not know to be committed.
-  found.keys.current_through =
-      std::min(found.keys.current_through, std::max(summary.commit_index, found.applied_index));
+  found.keys.current_through = std::min(found.keys.current_through, std::max(through, found.applied_index));
   found.log_is_garbled = summary.is_garbled;
   if (!summary.is_cut) return found;
   return {.damage = copy.string() + " has a record in its log that has gone bad",
@@ -129,11 +128,12 @@ std::set<uint64_t> Disk::replaced_terms() const {
   return terms;
 }
 
-Findings Disk::check() const {
+Findings Disk::check(bool whole_log) const {
   const Position of_kept = summarize_log(kept()).last;
   const LogSummary of_live = summarize_log(live());
   Findings found;
-  if (std::max(of_live.last, of_kept) != Position{}) found = check_copy(of_live.last > of_kept ? live() : kept());
+  const fs::path better = of_live.last > of_kept ? live() : kept();
+  if (std::max(of_live.last, of_kept) != Position{}) found = check_copy(better, whole_log);
   found.log_is_cut |= of_live.is_cut;
   found.log_is_garbled |= of_live.is_garbled || is_in_force(garbled_mark());
   return found;

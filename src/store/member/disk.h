@@ -43,7 +43,8 @@ class Disk {
   std::set<uint64_t> replaced_terms() const;
   // These four are of the better copy. Call them only while etcd is stopped.
   LogSummary log() const;
-  Findings check() const;
+  // `whole_log`: the keys are those after the log's last entry, whether or not that is known to be committed.
+  Findings check(bool whole_log = false) const;
   std::string damage() const { return check().damage; }
   // As in a Report.
   bool uncompared() const;

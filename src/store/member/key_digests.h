@@ -26,6 +26,8 @@ struct KeyDigests {
   uint64_t current_through = 0;
   // That revision was made by this entry or an earlier one.
   uint64_t newest_made_by = 0;
+  // The first entry of the log that may make a later revision. 0: none.
+  uint64_t next_write = 0;
   // Whatever a leader's snapshot brought was written by this entry or an earlier one. The term is the log's last.
   // Nothing if the log does not go on from the database.
   std::optional<Position> before_log;

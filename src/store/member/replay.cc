@@ -344,6 +344,7 @@ Findings check_against_log(const std::filesystem::path& database, Erasures erasu
   KeyDigests keys = history.digests();
   keys.newest_made_by = history.noted().applied_index;
   keys.current_through = is_within_log ? unchanged_through(history, log) : applied;
+  if (is_within_log && keys.current_through < log.back().index()) keys.next_write = keys.current_through + 1;
   keys.outran_count = erasures.counted_revision() != 0 && erasures.counted_revision() < history.oldest();
   if (is_within_log) keys.before_log = {log.back().term(), log.front().index() - 1};
   return {.applied_index = applied, .keys = std::move(keys)};

@@ -83,6 +83,7 @@ grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportReq
     if (revision == keys_.newest()) report->mutable_keys()->set_current_through(keys_.current_through);
     report->mutable_keys()->set_newest_revision(keys_.newest());
     report->mutable_keys()->set_newest_made_by(keys_.newest_made_by);
+    report->mutable_keys()->set_next_write(keys_.next_write);
   }
   return grpc::Status::OK;
 }

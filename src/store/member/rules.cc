@@ -196,11 +196,33 @@ bool accepts_loss(const Report& self, const Survey& others) {
   return has_log(self) && (passes_over || count_vouching(self, others) < majority_of(self, others));
 }
 
+bool has_same_keys(const Report& disk, const std::string& cluster_id, const KeyDigests& copy) {
+  return disk.cluster_id() == cluster_id && !disk.damaged() && copy.at(disk.keys().revision()) == disk.keys().hash();
+}
+
+// Whether a sound disk's log has writes that the copy was sent in a snapshot, and that no such disk's keys reflect.
+// The copy may lack them, though every disk agrees with it.
+bool has_unchecked_entries(const KeyDigests& copy, const std::string& cluster_id, const Survey& others) {
+  if (!copy.before_log) return false;
+  uint64_t logged = 0;
+  uint64_t checked = 0;
+  for (const auto& other : others) {
+    if (!other || other->cluster_id() != cluster_id || other->damaged() || other->uncompared()) continue;
+    if (other->last_term() / kTermsPerFounding != copy.before_log->term / kTermsPerFounding) continue;
+    const KeyDigest& digest = other->keys();
+    const bool has_more = digest.next_write() != 0 && digest.next_write() <= copy.before_log->index;
+    // A joiner's old copy takes in nothing more, so two joiners would hold each other back for good.
+    if (has_more && other->state() == Report::WAITING) logged = std::max(logged, other->last_index());
+    checked = std::max({checked, digest.current_through(), digest.newest_made_by()});
+  }
+  return checked < std::min(logged, copy.before_log->index);
+}
+
 // Whether the disk has the copy's keys, at a revision that has every erasure which a leader may have sent. The copy
 // cannot tell those from its own: one that has gone bad may name a key that a later entry erases.
 bool bears_out(const Report& disk, const std::string& cluster_id, const KeyDigests& copy) {
   const KeyDigest& digest = disk.keys();
-  if (disk.cluster_id() != cluster_id || disk.damaged() || copy.at(digest.revision()) != digest.hash()) return false;
+  if (!has_same_keys(disk, cluster_id, copy)) return false;
   // Only within one founding does an index always stand for the same entry.
   const bool has_snapshot = copy.before_log && digest.current_through() >= copy.before_log->index &&
                             disk.last_term() / kTermsPerFounding == copy.before_log->term / kTermsPerFounding;
@@ -259,8 +281,24 @@ bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& o
   return is_in_doubt ? against > 0 : 2 * against > others.size() + 1;
 }
 
+// Logs that end in one term are all parts of one leader's. If no disk has a later term, they contradict nothing that
+// any disk knows to be committed.
+bool compares_whole_log(const Report& self, const Survey& others) {
+  const auto is_later = [&](const Report& each) {
+    return each.cluster_id() == self.cluster_id() && each.last_term() > self.last_term();
+  };
+  const auto is_in_doubt = [&](const Report& each) {
+    return each.cluster_id() == self.cluster_id() && each.last_term() == self.last_term() && each.uncompared();
+  };
+  return count(others, Report::WAITING) == others.size() && count_all(self, others, is_later) == 0 &&
+         count_all(self, others, is_in_doubt) > 0;
+}
+
 bool lacks_witness(const Report& self, const KeyDigests& keys, const Survey& others) {
-  if (!self.uncompared() || is_allowed(self, others)) return false;
+  if (others.empty() || is_allowed(self, others)) return false;
+  const auto has_its_keys = [&](const auto& other) { return other && has_same_keys(*other, self.cluster_id(), keys); };
+  if (!self.uncompared()) return keys.outran_count && std::ranges::none_of(others, has_its_keys);
+  if (has_unchecked_entries(keys, self.cluster_id(), others)) return true;
   const auto agrees = [&](const auto& other) { return other && bears_out(*other, self.cluster_id(), keys); };
   // Copies that are uncompared may all have come from one leader. But if every disk agrees, that one does too.
   return !std::ranges::all_of(others, agrees) &&
@@ -281,7 +319,7 @@ bool is_borne_out(const Report& self, const KeyDigests& old_copy, const KeyDiges
     if (same_founding && shows_it_short(other->keys(), new_copy)) return false;
     has_witness = has_witness || bears_out(*other, self.cluster_id(), new_copy);
   }
-  return has_witness;
+  return has_witness && !has_unchecked_entries(new_copy, self.cluster_id(), others);
 }
 
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id) {

@@ -40,8 +40,12 @@ inline bool should_found(const Report& self, const Survey& others) {
 // of them if this copy was never compared, or has outrun its count and none agrees. Otherwise it takes a majority.
 bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& others);
 
-// For a member that would found the store: whether its copy was never compared, and no other disk shows that the
-// erasures in it are right. It then waits for an operator. To pass it over could lose a write that only it has.
+// For a waiting member: whether to compare its disk as it will be with all of its log, and not only the part that it
+// knows to be committed. A copy that is in doubt may have lost the write of a later entry.
+bool compares_whole_log(const Report& self, const Survey& others);
+
+// For a member that would found the store: whether its copy was never compared or has outrun its count, and the other
+// disks do not show it to be right. It then waits. To pass it over could lose a write that only it has.
 bool lacks_witness(const Report& self, const KeyDigests& keys, const Survey& others);
 
 // For a joiner that finds no member serving: whether old copies, which are at rest, show that its new one is right.

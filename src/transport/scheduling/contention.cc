@@ -31,6 +31,7 @@ void Contention::begin(Time now, Bytes sent_by_interface) {
   sent_by_interface_ = sent_by_interface;
   sent_ = retransmitted_ = in_flight_ = {};
   others_lately_ = full_ = uncrowded_ = shortfall_ = kept_from_neighbours_ = 0;
+  least_others_.reset();
   limit_ = for_half_ = {};
   calm_reviews_ = faint_reviews_ = 0;
 }
@@ -64,11 +65,20 @@ void Contention::review(Time now, Bytes sent_by_interface, Bytes in_flight, bool
     bold_ &= connections_ > 1;
     connections_ = std::max(connections_, Channel{2}) - 1;
   }
+  const bool is_first = !least_others_;
+  const double proven = prove_others(counted - own_bytes, elapsed);
   // By the first review, migrations may have taken some of what the other traffic had.
-  if (uncrowded_ == 0) uncrowded_ = std::min(total, kTooMuch * kAim * others);
+  if (is_first) uncrowded_ = std::min(total, kTooMuch * kAim * proven);
   leave_room(now, total, others, wanted_more);
-  leave_half(own, others, others_have_gone(own, others, congested), link_is_full);
+  leave_half(own, others, proven, others_have_gone(own, others, congested), link_is_full);
   leave_room_for_neighbours(own);
+}
+
+// The host gives way to a rate that it remembers, so an error of measurement must never become one. Any of the bytes
+// in flight may have left in this review. And what shows in only one may be a closed link's bytes or retransmissions.
+double Contention::prove_others(Bytes unexplained, Duration elapsed) {
+  const double least = std::max(unexplained.real() - kWithHeaders * in_flight_.real(), 0.0) / to_seconds(elapsed);
+  return std::min(least, std::exchange(least_others_, least).value_or(least));
 }
 
 // Congestion can leave a flow so little that it seems to have ended. So it is given a few seconds to come back.
@@ -86,7 +96,7 @@ bool Contention::others_have_gone(double own, double others, bool congested) {
 // want it. So a host also slows down while they have under half of what they had, until it takes only the other half.
 // It keeps to that until they have made up what they lost, since a Cubic flow takes seconds to recover.
 // But only a queue or a loss can crowd them. Where there has long been neither, they have all that they want.
-void Contention::leave_half(double own, double others, bool gone, bool link_is_full) {
+void Contention::leave_half(double own, double others, double proven, bool gone, bool link_is_full) {
   constexpr double kKeptWhileCrowded = 0.995;
   constexpr double kStep = 1.1;
   constexpr double kNearlyHalf = 0.48;
@@ -95,7 +105,7 @@ void Contention::leave_half(double own, double others, bool gone, bool link_is_f
   const bool crowded = !gone && others < kNearlyHalf * uncrowded_;
   const bool may_want_more =
       !gone && (crowded || for_half_.known() || link_is_full) && calm_reviews_ < kCalmReviewsToBeSure;
-  uncrowded_ = std::max(others, uncrowded_ * (may_want_more ? kKeptWhileCrowded : kKeptAtEachReview));
+  uncrowded_ = std::max(proven, uncrowded_ * (may_want_more ? kKeptWhileCrowded : kKeptAtEachReview));
   const double lacking =
       gone || calm_reviews_ == kCalmReviewsToBeSure ? -shortfall_ : kHalfOfAFadedRate - others / uncrowded_;
   shortfall_ = std::clamp(shortfall_ + lacking, 0.0, kLargestShortfall);

@@ -43,8 +43,9 @@ class Contention {
 
  private:
   void leave_room(Time now, double total, double others, bool wanted_more);
+  double prove_others(Bytes unexplained, Duration elapsed);
   bool others_have_gone(double own, double others, bool congested);
-  void leave_half(double own, double others, bool gone, bool link_is_full);
+  void leave_half(double own, double others, double proven, bool gone, bool link_is_full);
   void leave_room_for_neighbours(double own);
 
   const Tuning& tuning_;
@@ -64,6 +65,8 @@ class Contention {
   double full_ = 0;
   Rate limit_;
   Time next_offer_{};
+  // The least that the other traffic can have had in the last review.
+  std::optional<double> least_others_;
   // What the other traffic had before migrations crowded it; and a limit, while it has under half of that.
   double uncrowded_ = 0;
   Rate for_half_;

@@ -2,12 +2,11 @@
 QEMU keeps the changed tables in its own memory, where flushing the file ahead neither writes nor counts them, so it writes them all
 in the pause, which overruns its budget. With --control the guest syncs first."""
 
-import contextlib
 import socket
 import time
 
 from rig.cluster import finish
-from rig.qemu_guests import CONTROL, cluster_with_images
+from rig.qemu_guests import CONTROL, cluster_with_images, longest_silence
 from support.cluster import eventually
 from support.faulty_file import WRITE, FaultyFile
 from support.real_guests import Guest, qemu_img
@@ -21,15 +20,6 @@ class SlowWrites(FaultyFile):
     def _carry_out(self, operation, arguments):
         time.sleep(self.write_s if operation == WRITE else 0)
         return super()._carry_out(operation, arguments)
-
-
-def longest_silence(line, seconds):
-    """Until the source's console closes."""
-    times = [time.monotonic()]
-    with contextlib.suppress(ConnectionResetError):
-        while times[-1] < times[0] + seconds and line.recv(65536):
-            times.append(time.monotonic())
-    return max(later - earlier for earlier, later in zip(times, [*times[1:], time.monotonic()]))
 
 
 def main():

@@ -14,6 +14,7 @@ from rig.store_members import Stores
 
 def main():
     with Stores("--hosts", 1) as c:
+        c.let_its_database_lag("store-0")
         c.run("vm", "create", "db", *SMALL)
         copy = c.data("store-0") + "/live/member"
         for value in range(100, 2100, 100):

@@ -11,6 +11,7 @@ from rig.store_members import Stores
 
 def main():
     with Stores("--hosts", 1, "--store-members", 1) as c:
+        c.let_its_database_lag("store-0")
         c.await_members("store-0")
         c.cut_power("controller-0")
         call = lambda method, request: wait(lambda: c.store_call(c.addresses()[0], method, request), 30)

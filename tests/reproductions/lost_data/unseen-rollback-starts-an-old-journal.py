@@ -2,12 +2,17 @@
 from before that write, so nobody can show the rollback. The VM starts without the write, and nothing says so. It should wait until an
 operator accepts the loss. With --control the store keeps its disk."""
 
+import contextlib
 import glob
 import shutil
+import sys
 
 from rig.cluster import finish, wait
 from rig.lost_records import CONTROL, Fleet
 from rig.site_events import SMALL
+from support.store import mounted
+
+STORAGE_IS_AWAY = "--storage-is-away" in sys.argv
 
 
 def main():
@@ -21,10 +26,12 @@ def main():
         c.copy_store_disk("old")
         marks = lambda: [open(path).read() for path in glob.glob(c.dir + "/storage/vms/db/journal-*")]
         before = wait(marks, 10) or []
-        c.run("vm", "write", "db", 1, 222)
-        wait(lambda: marks() != before, 10)
+        folder = c.dir + "/storage/vms/db"
+        with mounted(folder, "--bind", "-o", "ro", folder) if STORAGE_IS_AWAY else contextlib.nullcontext():
+            c.run("vm", "write", "db", 1, 222)
+            wait(lambda: marks() != before, 10)
+            c.power_off("host-0")
 
-        c.power_off("host-0")
         c.stop("controller-0")
         c.stop("store-0")
         c.wipe("host-0", "data")

@@ -6,8 +6,9 @@ import time
 
 from rig.bad_erasure import BadErasure
 from rig.checksums import put_request
-from rig.cluster import pb, unpb
+from rig.cluster import pb, unpb, wait
 from rig.lost_records import CONTROL
+from rig.store_members import MEMBERS
 
 PAGE = 4096
 
@@ -45,19 +46,30 @@ def without_its_last_record(file, page):
 
 
 class LostWrite(BadErasure):
+    def go_on_without_the_controller(self):
+        assert wait(lambda: all(self.log(member, '"message":"serving"') for member in MEMBERS), 60)
+        self.cut_power("controller-0")
+
+    def leader_first(self):
+        leader = self.leader()
+        return sorted(MEMBERS, key=lambda each: each != leader)
+
     def put_many_keys(self, member):
         """Returns the revision of the last."""
         for number in range(400):
             answer = self.ask(member, "KV/Put", put_request(b"state/key-%03d" % number, b"confirmed"))
         return unpb(unpb(answer)[1])[3]
 
-    def lose_one_of_them(self, member):
+    def lose_the_newest_write(self, member):
+        self.lose_one_of_them(member, prefix=b"", leaf=-1)
+
+    def lose_one_of_them(self, member, prefix=b"state/key-", leaf=-3):
         """Returns its key."""
         time.sleep(1)
         with open(self.data(member) + "/live/member/snap/db", "r+b") as database:
             file = database.read()
             last_key = lambda page: unpb(list(elements(file, page))[-1][1])[1]
-            page = [page for page in leaves(file) if last_key(page).startswith(b"state/key-")][-3]
+            page = [page for page in leaves(file) if last_key(page).startswith(prefix)][leaf]
             if not CONTROL:
                 database.seek(page * PAGE)
                 database.write(without_its_last_record(file, page))

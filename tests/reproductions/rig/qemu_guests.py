@@ -5,6 +5,7 @@ import io
 import socket
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from support.cluster import Cluster
@@ -47,6 +48,15 @@ def held(cluster, vm, host, phase, *settings):
         migration = cluster.json("migrate", vm, "--to", "host-1", "--no-wait", *(settings or PATIENT))["name"]
         with runner.accept()[0]:
             yield migration
+
+
+def longest_silence(line, seconds):
+    """Until the source's console closes."""
+    times = [time.monotonic()]
+    with contextlib.suppress(ConnectionResetError):
+        while times[-1] < times[0] + seconds and line.recv(65536):
+            times.append(time.monotonic())
+    return max(later - earlier for earlier, later in zip(times, [*times[1:], time.monotonic()]))
 
 
 def qemus_of(cluster, host):

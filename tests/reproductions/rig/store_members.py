@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import threading
+from pathlib import Path
 
 from rig.cluster import alive, unpb, wait
 from rig.site_events import Site
@@ -30,6 +31,15 @@ class Stores(Site):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
         assert wait(lambda: not any(map(alive, pids)), 10)
+
+    def let_its_database_lag(self, member):
+        """A lone member then confirms writes that only its log has, as those of 0.2.0 did. Their disks must still open."""
+        etcd = Path(self.top, "etcd")
+        etcd.write_text('#!/bin/sh\nexec /usr/bin/etcd "$@" --backend-batch-limit=10000\n')
+        etcd.chmod(0o755)
+        self.set_flag(member, "--etcd", str(etcd))
+        self.restart(member)
+        self.await_members(member)
 
     def addresses(self):
         return self.flag("controller-0", "--store").split(",")

@@ -89,7 +89,7 @@ TEST(Throttle, AnOutageUntilHalfTimeIsNotTakenForAStorm) {
 }
 
 // The guest needs over half of the throttling that it may have.
-v1::Migration move_a_writer(Duration silence) {
+v1::Migration move_a_writer(Duration silence, Duration after = 200ms) {
   Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
   scenario.fleet.hosts.resize(2, {.link = Rate{25e6}});
   scenario.settings.set_deadline_ms(30'000);
@@ -99,7 +99,7 @@ v1::Migration move_a_writer(Duration silence) {
   World& world = stage.world;
   stage.people.migrate(vm_name(0), host_name(1));
   EXPECT_TRUE(world.run_until([&] { return world.hosts[0].vms().find(vm_name(0))->throttle_percent() > 0; }, 20s));
-  world.run_for(200ms);
+  world.run_for(after);
   world.hosts[1].agent_executor().hold();
   world.run_for(silence);
   world.hosts[1].agent_executor().release();
@@ -113,6 +113,12 @@ TEST(Throttle, ASilenceLateInItCostsOnlyTime) {
   const v1::Migration interrupted = move_a_writer(1s);
   EXPECT_THAT(interrupted.failure().detail(), testing::HasSubstr("another migration may succeed"));
   // Expected to fail: the bug is open, and among the README's known issues.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(interrupted.state(), v1::Migration::COMPLETED), "interrupted");
+}
+
+// The same open bug. This guest has enough throttling left, but spends it while the path is still slow.
+TEST(Throttle, ASilenceAtItsStartCostsAWriterOnlyTime) {
+  const v1::Migration interrupted = move_a_writer(1s, /*after=*/0s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(interrupted.state(), v1::Migration::COMPLETED), "interrupted");
 }
 

@@ -26,6 +26,15 @@ bool parses_within(const grpc::ByteBuffer& bytes, const google::protobuf::Messag
                                  most);
 }
 
+absl::Status check_certificate(const security::PeerCertificate* certificate,
+                               std::initializer_list<security::Role> roles, const security::Trust& trust) {
+  if (!certificate) return absl::UnauthenticatedError("the certificate names no role; make one with `baton certs`");
+  if (const std::string why = trust.objection_to(*certificate); !why.empty()) return absl::UnauthenticatedError(why);
+  if (std::ranges::count(roles, certificate->identity.role) > 0) return absl::OkStatus();
+  return absl::PermissionDeniedError(fmt::format("{} may not make this call; it takes a certificate with the role {}",
+                                                 to_string(certificate->identity), to_string(*roles.begin())));
+}
+
 }  // namespace
 
 Doorkeeper::Doorkeeper(const std::filesystem::path& certificates) {
@@ -40,18 +49,18 @@ absl::StatusOr<Admitted> Doorkeeper::admit(const grpc::CallbackServerContext& co
     const security::Identity nobody{*roles.begin(), ""};
     return Admitted{.identity = nobody, .account = accounts_.of(nobody)};
   }
-  const auto [connection, certificate] =
-      connections_->identify(context.peer(), security::certificate_of(context.auth_context().get()));
+  const std::string_view shown = security::certificate_of(context.auth_context().get());
+  const auto [connection, certificate] = connections_->identify(context.peer(), shown);
   open = Connections::open_call(connection);
   Connections::on_message(connection.get(), {});
-  if (!certificate) return absl::UnauthenticatedError("the certificate names no role; make one with `baton certs`");
-  if (const std::string why = trust_->objection_to(*certificate); !why.empty()) return absl::UnauthenticatedError(why);
-  const security::Identity& identity = certificate->identity;
-  if (std::ranges::count(roles, identity.role) > 0) {
-    return Admitted{identity, certificate, connection, accounts_.of(identity)};
+  if (absl::Status status = check_certificate(certificate.get(), roles, *trust_); !status.ok()) {
+    // Only the controller's call to itself gets this far with no certificate.
+    if (!shown.empty())
+      refusals_.note(certificate ? to_string(certificate->identity) : "", context.peer(),
+                     std::string(status.message()));
+    return status;
   }
-  return absl::PermissionDeniedError(fmt::format("{} may not make this call; it takes a certificate with the role {}",
-                                                 to_string(identity), to_string(*roles.begin())));
+  return Admitted{certificate->identity, certificate, connection, accounts_.of(certificate->identity)};
 }
 
 Principal Doorkeeper::principal_of(const Admitted& caller) const {

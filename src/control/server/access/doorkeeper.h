@@ -9,6 +9,7 @@
 #include "control/requests/api.h"
 #include "control/server/access/accounts.h"
 #include "control/server/access/connections.h"
+#include "control/server/access/refusal_log.h"
 
 namespace baton::control {
 
@@ -42,6 +43,7 @@ class Doorkeeper {
   std::shared_ptr<security::Trust> trust_;
   std::unique_ptr<Connections> connections_;
   Accounts accounts_;
+  RefusalLog refusals_;
 };
 
 // Parses a message from outside, and enforces its bounds. Its size is checked first, and what parsing makes of that.

@@ -197,6 +197,7 @@ void Supervisor::begin_waiting() {
   report.set_commit_index(summary.commit_index);
   report_ = report;
   reports_.set_keys(std::move(found.keys));
+  keys_have_whole_log_ = false;
   enter(Report::WAITING);
   check_disk_at_ = now();
   complain_at_ = now() + kComplainEvery;
@@ -206,6 +207,10 @@ void Supervisor::begin_waiting() {
 
 void Supervisor::wait() {
   const Survey survey = reports_.survey();
+  if (!keys_have_whole_log_ && !unreadable_ && compares_whole_log(*report_, survey)) {
+    keys_have_whole_log_ = true;
+    return reports_.set_keys(disk_.check(/*whole_log=*/true).keys);
+  }
   if (!report_->damaged() && is_contradicted(*report_, reports_.keys(), survey)) {
     log::error("this member's database is damaged: it has other keys than the other members' disks");
     report_->set_damaged(true);
@@ -221,9 +226,16 @@ void Supervisor::wait() {
     joins_beside_silence_ = std::ranges::any_of(survey, [](const auto& other) { return !other; });
     return join(members_.others[*through], *survey[*through]);
   }
-  // With no store to rejoin, it may be waiting for members that are started only once its own start has returned.
-  if (!any_has_leader(survey)) service::announce_ready();
+  if (!any_has_leader(survey)) announce_ready_without_a_store();
   complain(survey);
+}
+
+// It may be waiting for members that are started only once its own start has returned. But one whose certificate the
+// others turn down cannot tell whether they serve, and the next must not be restarted.
+void Supervisor::announce_ready_without_a_store() {
+  if (announced_ || reports_.is_refused() || !security::validity_problem(settings_.certificates).empty()) return;
+  announced_ = true;
+  service::announce_ready();
 }
 
 void Supervisor::store_term(uint64_t term) {
@@ -359,6 +371,9 @@ void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
   open_to_clients_ = !disk_.expects_copy() && redundant_enough(peer_urls.size() + 1, members_.size());
   certify_etcd();
   std::vector<std::string> command = etcd_command(settings_, members_.self, disk_, peer_urls);
+  // No other disk has a lone member's writes, and a log whose end has been wiped looks like one that was torn. So each
+  // write reaches the database before it is confirmed, which then shows how long the log was.
+  if (members_.size() == 1) command.emplace_back("--backend-batch-limit=1");
   Revoked refused = revoked_;
   refused.insert(adopted_.begin(), adopted_.end());
   if (!refused.empty()) {

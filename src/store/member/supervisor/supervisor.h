@@ -35,6 +35,7 @@ class Supervisor {
   void begin_waiting();
   void read_marks(Report& report) const;
   void wait();
+  void announce_ready_without_a_store();
   void store_term(uint64_t term);
   void check_fitness(const Survey& survey);
   void complain(const Survey& survey);
@@ -100,6 +101,8 @@ class Supervisor {
   std::string disk_error_;
   // The report lacks what some file of the disk says.
   bool unreadable_ = false;
+  bool keys_have_whole_log_ = false;
+  bool announced_ = false;
   // A majority has served since its etcd started.
   bool settled_ = false;
   Time check_database_at_;

@@ -1,0 +1,37 @@
+"""What a run dwells on."""
+
+from dataclasses import dataclass, field
+
+
+@dataclass(frozen=True)
+class Mix:
+    # Weights that replace those of faults.py and operators.py.
+    faults: dict[str, float] = field(default_factory=dict)
+    requests: dict[str, float] = field(default_factory=dict)
+    legacy_hosts: int = 2
+    protocol_flips: float = 0  # The chance that an agent restarts with the other protocol.
+    old_hosts: int = 0  # These begin as 0.2.0, and are upgraded at some restart.
+    fuse: bool = False  # Each host has its own bindfs mount, so slow storage holds up guests' open disks too.
+    one_rollout: bool = False  # Rollouts cover every host and are never cancelled, and the last must finish.
+    ending: str = "restore"  # The method of Run that follows the storms.
+
+
+DEATHS: dict[str, float] = dict(power_off=14, rack=3, silence=8, blackout=3, storage=8, break_link=2, at_phase=8)
+MOVES: dict[str, float] = dict(migrate=22, retune=5, bandwidth=3, restart=1, delete=1)
+MIXES = {
+    "all": Mix(),
+    "deaths": Mix(faults=DEATHS),
+    "storage": Mix(faults={"storage": 20}, fuse=True),
+    "links": Mix(faults={"break_link": 250}, requests=MOVES),
+    "legacy": Mix(requests=MOVES, legacy_hosts=4, protocol_flips=0.3),
+    "upgrade": Mix(old_hosts=3),
+    "drains": Mix(requests=dict(drain=12, lift=14, restart=10, stop=4)),
+    "rollout": Mix(
+        faults=DEATHS,
+        requests=dict(move_real=0, migrate=1, stop=0, delete=0.5, drain=0, cordon=0, label=0),
+        one_rollout=True,
+    ),
+    "restores": Mix(ending="restores"),
+    "rollbacks": Mix(ending="rollbacks"),
+    "renames": Mix(ending="renames"),
+}
