@@ -1,4 +1,4 @@
-// A flush that fails is passed over: QEMU has a descriptor of its own, and may have nothing to flush.
+// It has descriptors of its own, so Linux keeps a write error for QEMU too. Other storage may not, so each is reported.
 #include "qemu/flush_ahead.h"
 
 #include <fcntl.h>
@@ -16,13 +16,21 @@ namespace {
 constexpr Duration kRestBetweenFlushes = 100ms;
 constexpr Duration kOverdueAfter = 500ms;
 
-Duration flush(const ImageFile& disk) {
+// These errors say that nothing was tried, as when the file could not be opened.
+bool may_have_lost_writes(int result) {
+  return result != 0 && errno != EBADF && errno != EINVAL && errno != ENOTSUP;
+}
+
+Duration flush(const ImageFile& disk, const std::function<void()>& on_error) {
   if (!disk.is_written()) return {};
-  const Descriptor file{::open(disk.lasting_path().c_str(), O_RDONLY | O_CLOEXEC)};
+  Descriptor file{::open(disk.lasting_path().c_str(), O_RDONLY | O_CLOEXEC)};
   const Time began = Time::clock::now();
-  ::fdatasync(file.get());
+  if (may_have_lost_writes(::fdatasync(file.get()))) on_error();
+  const Duration took = Time::clock::now() - began;
+  // A FUSE file system may report a lost write here too.
+  if (may_have_lost_writes(::close(file.release()))) on_error();
   // QEMU flushes a qcow2 image's reference counts before it writes the tables that rest on them.
-  return (Time::clock::now() - began) * (disk.is_qcow2() ? 2 : 1);
+  return took * (disk.is_qcow2() ? 2 : 1);
 }
 
 }  // namespace
@@ -37,20 +45,24 @@ struct FlushAhead::Shared {
     for (auto times = disks.begin(); const ImageFile& image : images) {
       if (!image.is_disk()) continue;
       std::unique_lock lock(mutex);
+      if (held) return;
       times->began = Time::clock::now();
       lock.unlock();
-      const Duration cost = flush(image);
+      const Duration cost = flush(image, [&] { report_error(times - disks.begin()); });
       lock.lock();
       *times++ = {.last = cost};
     }
   }
 
+  FlushErrors::Report report_error;
   std::mutex mutex;
+  bool held = false;
   std::vector<FlushTimes> disks;
 };
 
-FlushAhead::FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images)
+FlushAhead::FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images, FlushErrors::Report report_error)
     : shared_(std::make_shared<Shared>()) {
+  shared_->report_error = std::move(report_error);
   shared_->disks.resize(std::ranges::count_if(*images, &ImageFile::is_disk));
   if (shared_->disks.empty()) return;
   std::thread([wanted = std::weak_ptr(shared_), images] {
@@ -59,6 +71,19 @@ FlushAhead::FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& imag
       shared->flush_all(*images);
     }
   }).detach();
+}
+
+void FlushAhead::hold(bool held) {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->held = held;
+}
+
+bool FlushAhead::is_flushing(const std::vector<bool>& disks) const {
+  const std::lock_guard lock(shared_->mutex);
+  for (size_t disk = 0; disk < disks.size(); ++disk) {
+    if (disks[disk] && shared_->disks.at(disk).began != kNever) return true;
+  }
+  return false;
 }
 
 Duration FlushAhead::expected(const std::vector<bool>& disks) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "qemu/machine/flush_errors.h"
 #include "qemu/machine/image_file.h"
 
 namespace baton::qemu {
@@ -25,7 +26,12 @@ struct FlushTimes {
 class FlushAhead {
  public:
   // Throws std::system_error.
-  explicit FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images);
+  FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images, FlushErrors::Report report_error);
+
+  // While it is held, it begins no flush.
+  void hold(bool held);
+  // Whether a flush of one of those disks may yet report an error.
+  bool is_flushing(const std::vector<bool>& disks) const;
 
   // The sum for those of the guest's disks.
   Duration expected(const std::vector<bool>& disks) const;

@@ -11,6 +11,7 @@ namespace baton::qemu {
 namespace {
 
 constexpr Duration kLookWhileParking = 200us;
+constexpr Duration kLookWhileFlushing = 200us;
 // The watchdog gets its turn between two of these, and the agent sends one while the next is read.
 constexpr size_t kLargestRead = 1 << 20;
 // Pages of zeros fill a read slowly.
@@ -32,6 +33,7 @@ void Sender::watch(hypervisor::Poller& poller) const {
   const Time now = Time::clock::now();
   if (name_check_) name_check_->watch(poller);
   if (mode_ == Mode::kParking) poller.wake_by(now + kLookWhileParking);
+  if (mode_ == Mode::kSaving && awaits_flush_ahead_) poller.wake_by(now + kLookWhileFlushing);
   const bool takes_all = mode_ == Mode::kSaving || mode_ == Mode::kClosing;
   if ((takes_all && socket_) || (read_ && may_receive())) poller.watch(socket_.get());
   if (read_ && stream_->offset() > read_->began_at) poller.wake_by(read_->answer_by);
@@ -74,6 +76,8 @@ std::string Sender::trouble() const {
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
   // It could not be opened again, so a pause could be neither finished nor undone.
   if (machine_.has_corrupt_disk()) return "QEMU has found one of the guest's disks to be corrupt";
+  if (machine_.flush_errors().is_owed())
+    return "the storage failed to flush a disk, and the guest has yet to hear of it";
   if (!images_.trouble.empty()) return images_.trouble;
   if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
   if (machine_.migration() == "failed") return "QEMU's migration failed: " + machine_.last_error();
@@ -83,7 +87,9 @@ std::string Sender::trouble() const {
 }
 
 std::string Sender::remedy() const {
-  return machine_.has_corrupt_disk() ? "stop the guest, and repair the image with qemu-img check" : images_.remedy;
+  if (machine_.has_corrupt_disk()) return "stop the guest, and repair the image with qemu-img check";
+  if (!machine_.flush_errors().is_owed()) return images_.remedy;
+  return "check the storage; the guest can move once its next sync of each disk that it has written has failed";
 }
 
 void Sender::start_streams() {
@@ -94,13 +100,14 @@ void Sender::start_streams() {
   std::tie(socket_, far_end) = hypervisor::socket_pair();
   mode_ = Mode::kPrecopy;
   continued_ = false;
+  awaits_flush_ahead_ = false;
   round_ends_at_.reset();
   memory_digest_ = {};
   // The firmware and each page's header come on top.
   dirty_ = DirtyEstimate(Bytes{machine_.spec().memory_bytes()} * 101 / 100 + 1_MiB);
   machine_.migrate("migrate", far_end);
   report();
-  flush_ahead_.emplace(machine_.images().files());
+  flush_ahead_.emplace(machine_.images().files(), machine_.flush_errors().reporter());
 }
 
 void Sender::close() {
@@ -119,6 +126,7 @@ void Sender::close() {
 // Every way out of a pause comes through here, unless the guest leaves.
 void Sender::resume() {
   pausing_ = false;
+  if (flush_ahead_) flush_ahead_->hold(false);
   for (Nic& nic : machine_.nics()) nic.stop_recording();
   machine_.resume();
 }
@@ -160,6 +168,7 @@ void Sender::prepare_to_stop() {
 Time Sender::stop() {
   const Time asked_at = Time::clock::now();
   machine_.stop();
+  if (flush_ahead_) flush_ahead_->hold(true);
   report();
   return asked_at;
 }
@@ -236,11 +245,12 @@ void Sender::save() {
 }
 
 void Sender::continue_switchover() {
-  if (machine_.migration() != "pre-switchover" || std::exchange(continued_, true)) return;
-  machine_.disks().suspect();
-  // It is refused only if the migration has failed meanwhile.
-  machine_.monitor().post(
-      {.name = "migrate-continue", .arguments = {{"state", "pre-switchover"}}, .on_error = [](const std::string&) {}});
+  if (continued_ || machine_.migration() != "pre-switchover") return;
+  // It may have been given the error that QEMU's flush was not. It began earlier, so it seldom ends later.
+  awaits_flush_ahead_ = flush_ahead_ && flush_ahead_->is_flushing(machine_.disks().may_need_flush(Time::clock::now()));
+  if (awaits_flush_ahead_ || !machine_.is_flushed()) return;
+  continued_ = true;
+  machine_.continue_migration();
   ::send(socket_.get(), kLoaded.data(), kLoaded.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 

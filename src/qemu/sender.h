@@ -89,6 +89,7 @@ class Sender final : public handover::Sender {
   DirtyEstimate dirty_;
   Time counted_at_{};
   bool continued_ = false;
+  bool awaits_flush_ahead_ = false;
   // Stop-copy is taken as fast as it comes, since QEMU's monitor is blocked meanwhile, and the watchdog needs that.
   // It has each page twice at most.
   std::vector<std::byte> saved_;

@@ -118,8 +118,8 @@ void Machine::watch(hypervisor::Poller& poller) const {
   console_.watch(poller);
   throttle_.watch(poller);
   for (const Nic& nic : nics_) nic.watch(poller);
-  if (should_run_ && images_.taken() && !running() && !continuing_)
-    poller.wake_by(std::max(continue_at_, Time::clock::now()));
+  flush_errors_.watch(poller);
+  if (needs_cont()) poller.wake_by(std::max(continue_at_, Time::clock::now()));
   poller.wake_by(guest_announces_at_);
   if (!hangs()) poller.wake_by(hangs_at());
   if (running() && monitor_.idle()) poller.wake_by(press_power_button_at_);
@@ -132,7 +132,7 @@ Time Machine::hangs_at() const {
 void Machine::on_wake(const hypervisor::Poller& poller) {
   for (Nic& nic : nics_) nic.on_wake(poller);
   console_.on_wake(poller);
-  if (poller.ready(process_.errors_fd())) log_errors();
+  if (poller.ready(process_.errors_fd())) read_errors();
   try {
     if (poller.ready(monitor_.fd())) monitor_.on_readable();
   } catch (const Monitor::Closed&) {
@@ -141,6 +141,7 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
     if (powered_off_) throw PoweredOff{};
     throw std::runtime_error(how);
   }
+  flush_errors_.on_wake(poller, disks_are_active_);
   throttle_.on_wake(running());
   keep_running();
   if (Time::clock::now() >= guest_announces_at_) have_guest_announce();
@@ -148,15 +149,21 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   if (running() && monitor_.idle() && Time::clock::now() >= press_power_button_at_) press_power_button();
 }
 
-void Machine::log_errors() {
+void Machine::read_errors() {
   constexpr size_t kLongestLine = 1024;
   for (const char letter : process_.read_errors()) {
     if (letter == '\n') {
-      log::info("qemu_said", {{"vm", arguments_.vm.value}, {"detail", std::exchange(error_line_, {})}});
+      on_error_line(std::exchange(error_line_, {}));
     } else if (error_line_.size() < kLongestLine) {
       error_line_ += letter;
     }
   }
+}
+
+void Machine::on_error_line(const std::string& line) {
+  if (line.ends_with(kFlushSucceeded)) return;
+  log::info("qemu_said", {{"vm", arguments_.vm.value}, {"detail", line}});
+  if (line.find(kFlushTrace) != std::string::npos) flush_errors_.report_all();
 }
 
 void Machine::run(const std::string& from) {
@@ -188,8 +195,14 @@ void Machine::have_guest_announce() {
   monitor_.post({.name = "announce-self", .arguments = {{"initial", 50}, {"step", 100}, {"max", 550}, {"rounds", 5}}});
 }
 
+// The guest must not run between a flush that fails and the node that passes its error on.
+bool Machine::needs_cont() const {
+  if (stopping_ || (disks_are_active_ && flush_errors_.is_pending())) return false;
+  return should_run_ && images_.taken() && !running() && !continuing_;
+}
+
 void Machine::keep_running() {
-  if (!should_run_ || !images_.taken() || running() || continuing_ || Time::clock::now() < continue_at_) return;
+  if (!needs_cont() || Time::clock::now() < continue_at_) return;
   continuing_ = true;
   if (disks_.suspected()) {
     return disks_.check(monitor_, [this](const std::string& trouble) {
@@ -200,6 +213,7 @@ void Machine::keep_running() {
   const auto on_return = [this](const nlohmann::json&) {
     continuing_ = false;
     has_run_ = true;
+    disks_are_active_ = true;
     continue_at_ = Time::clock::now() + kAskAgainAfter;
     refusing_since_ = kNever;
   };
@@ -228,8 +242,10 @@ void Machine::stop() {
   history_.on_asked_to_stop();
   throttle_.on_wake(/*runs=*/false);
   for (Nic& nic : nics_) nic.start_recording();
-  // It fails if a disk cannot be flushed. The guest has stopped all the same, and QEMU then fails the migration.
-  const auto on_answer = [this](const auto& /*answer*/) { stopping_ = false; };
+  const auto on_answer = [this](const auto& /*answer*/) {
+    stopping_ = false;
+    read_errors();
+  };
   monitor_.post({.name = "stop", .on_return = on_answer, .on_error = on_answer});
 }
 
@@ -253,6 +269,14 @@ void Machine::migrate(const std::string& command, const Descriptor& socket) {
   monitor_.post({.name = command, .arguments = {{"uri", "fd:stream"}}, .on_error = on_error});
 }
 
+void Machine::continue_migration() {
+  disks_are_active_ = false;
+  disks_.suspect();
+  // It is refused only if the migration has failed meanwhile.
+  monitor_.post(
+      {.name = "migrate-continue", .arguments = {{"state", "pre-switchover"}}, .on_error = [](const std::string&) {}});
+}
+
 bool Machine::is_parked() const {
   bool readable = false;
   std::error_code error;
@@ -269,6 +293,7 @@ void Machine::on_event(const std::string& name, const nlohmann::json& data) {
   if (name == "MIGRATION") migration_ = data.at("status");
   if (name == "SHUTDOWN") powered_off_ = data.at("guest");
   if (name == "BLOCK_IMAGE_CORRUPTED") has_corrupt_disk_ |= data.value("fatal", false);
+  if (name == "BLOCK_IO_ERROR") flush_errors_.on_guests_io_error();
   if (name == "MIGRATION_PASS") {
     ++passes_;
     pass_began_ = Time::clock::now();

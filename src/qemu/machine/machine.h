@@ -6,6 +6,7 @@
 #include "hypervisor/ipc/vm_arguments.h"
 #include "qemu/machine/console.h"
 #include "qemu/machine/disks.h"
+#include "qemu/machine/flush_errors.h"
 #include "qemu/machine/images.h"
 #include "qemu/machine/monitor.h"
 #include "qemu/machine/run_history.h"
@@ -36,6 +37,7 @@ class Machine {
   const Descriptor& memory() const { return memory_; }
   const Images& images() const { return images_; }
   Disks& disks() { return disks_; }
+  const FlushErrors& flush_errors() const { return flush_errors_; }
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }
   std::vector<Nic>& nics() { return nics_; }
@@ -64,6 +66,10 @@ class Machine {
 
   // `command` is migrate or migrate-incoming, and QEMU gets a copy of the socket for it.
   void migrate(const std::string& command, const Descriptor& socket);
+  // The guest has stopped, and no flush has failed that it has not heard of.
+  bool is_flushed() const { return !stopping_ && !flush_errors_.is_pending() && !flush_errors_.is_owed(); }
+  // Lets a migration that is at pre-switchover deactivate the disks and go on.
+  void continue_migration();
   // QEMU's MigrationStatus, since then.
   const std::string& migration() const { return migration_; }
   // How often it has read the dirty log since then, and when it last did. Each time begins a pass over the memory.
@@ -82,9 +88,11 @@ class Machine {
   Time hangs_at() const;
   void run(const std::string& from);
   void on_event(const std::string& name, const nlohmann::json& data);
+  bool needs_cont() const;
   void keep_running();
   void on_cont_refused(const std::string& why);
-  void log_errors();
+  void read_errors();
+  void on_error_line(const std::string& line);
   void set_links(bool up);
   void press_power_button();
   void have_guest_announce();
@@ -99,12 +107,14 @@ class Machine {
   Disks disks_;
   Process process_;
   Monitor monitor_;
+  FlushErrors flush_errors_{disks_, monitor_};
   Throttle throttle_;
 
   bool should_run_ = false;
   bool running_ = false;
   bool has_run_ = false;
   bool insists_ = true;
+  bool disks_are_active_ = false;
   // That command is unanswered.
   bool stopping_ = false;
   bool continuing_ = false;

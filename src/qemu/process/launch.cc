@@ -5,11 +5,11 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <csignal>
 #include <cstring>
 
@@ -23,6 +23,7 @@ namespace {
 constexpr const char* kProgram = "qemu-system-x86_64";
 // A VM's record keeps 400 bytes of the reason why it could not start.
 constexpr size_t kErrorsKept = 300;
+constexpr size_t kRecentErrors = 16 << 10;
 constexpr int kCannotExecute = 127;
 
 std::string advice_to_install() {
@@ -66,6 +67,7 @@ CommandLine bare_qemu(bool kvm) {
   CommandLine command{{kProgram, "-nodefaults", "-no-user-config", "-S"}};
   command.add("-display", "none");
   command.add("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny");
+  command.add("-trace", std::string(kFlushTrace));
   command.add("-accel", kvm ? "kvm" : "tcg,tb-size=64");
   return command;
 }
@@ -94,13 +96,16 @@ Process::~Process() {
 }
 
 std::string Process::read_errors() {
-  std::array<char, 16 << 10> bytes{};
-  const ssize_t length = errors_ ? ::recv(errors_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT) : -1;
+  // All that has come, since the last line may be the result of a flush.
+  int waiting = 0;
+  ::ioctl(errors_.get(), FIONREAD, &waiting);
+  std::string text(std::max(waiting, 1), '\0');
+  const ssize_t length = errors_ ? ::recv(errors_.get(), text.data(), text.size(), MSG_DONTWAIT) : -1;
   if (length == 0) errors_ = {};
-  std::string text(bytes.data(), std::max<ssize_t>(length, 0));
+  text.resize(std::max<ssize_t>(length, 0));
   absl::StrReplaceAll(names_, &text);
-  recent_errors_ += text;
-  recent_errors_.erase(0, recent_errors_.size() - std::min(recent_errors_.size(), bytes.size()));
+  recent_errors_ += absl::StrReplaceAll(text, {{std::string(kFlushSucceeded) + "\n", ""}});
+  recent_errors_.erase(0, recent_errors_.size() - std::min(recent_errors_.size(), kRecentErrors));
   return text;
 }
 

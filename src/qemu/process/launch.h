@@ -24,6 +24,11 @@ struct CommandLine {
   std::string pass(int descriptor) { return std::to_string(descriptors.emplace_back(descriptor)); }
 };
 
+// QEMU's `stop` flushes the disks and succeeds whatever comes of that. Only this trace event has the result, in a line
+// on its standard error that is written before the answer.
+inline constexpr std::string_view kFlushTrace = "vm_stop_flush_all";
+inline constexpr std::string_view kFlushSucceeded = "vm_stop_flush_all ret 0";
+
 // What every QEMU is started with: no devices, no display and a sandbox. Its guest waits to be told to run.
 CommandLine bare_qemu(bool kvm);
 

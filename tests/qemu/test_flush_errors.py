@@ -1,0 +1,103 @@
+"""Storage reports a lost write once, to a flush that a migration causes. The guest must hear of it."""
+
+import errno
+import re
+import threading
+import uuid
+
+import pytest
+from support.cluster import eventually
+from support.faulty_file import FSYNC, FaultyFile
+from support.real_guests import PATIENT, Guest, fill_with_images, qemu_img
+
+
+class FailsOneFlush(FaultyFile):
+    """Only QEMU has the file open for writing, and only the flush ahead flushes it without."""
+
+    fails = None
+
+    def __init__(self, path):
+        super().__init__(path)
+        self.qemu_has_flushed = threading.Event()
+
+    def _carry_out(self, operation, arguments):
+        if operation != FSYNC:
+            return super()._carry_out(operation, arguments)
+        if arguments[0]:
+            self.qemu_has_flushed.set()
+        super()._carry_out(operation, arguments)
+        late = ["late flush ahead"] if self.qemu_has_flushed.is_set() else []
+        if self.fails in (["pause"] if arguments[0] else ["flush ahead", *late]):
+            self.fails = None
+            raise OSError(errno.EIO, "")
+        return b""
+
+
+@pytest.fixture
+def disk(tmp_path, request):
+    kind = getattr(request, "param", "raw")
+    (tmp_path / "images").mkdir()
+    for name in ("db", "unused"):
+        qemu_img("create", "-f", kind, fill_with_images(tmp_path / "images") / f"{name}.{kind}", "8M")
+    with FailsOneFlush(tmp_path / f"images/db.{kind}") as faulty:
+        yield faulty
+
+
+@pytest.fixture
+def guest(disk, start_cluster):
+    """It has a write that it has not synced."""
+    cluster = start_cluster("--images", disk.path.parent, "--hosts", 2)
+    guest = Guest(cluster, "db", "--disk", disk.path.name, "--disk", f"unused{disk.path.suffix}")
+    guest.boot = guest.stat().boot
+    assert succeeds(guest, "dd if=/bin/busybox of=/dev/vda bs=4k seek=1600 count=1 oflag=direct")
+    disk.qemu_has_flushed.clear()
+    return guest
+
+
+def succeeds(guest, command):
+    tag, console = uuid.uuid4().hex[:8], guest.cluster.dir / guest.shown()["host"] / "run/db/console.log"
+    guest.type(f"{command}; echo {tag}:$?")
+    return eventually(lambda: re.search(rf"{tag}:(\d)".encode(), console.read_bytes()), command)[1] == b"0"
+
+
+def syncs(guest, device="vda"):
+    """It writes nothing, and QEMU skips the flush of a node that it takes for clean."""
+    return succeeds(guest, f"dd if=/dev/null of=/dev/{device} conv=fsync")
+
+
+def assert_stays_until_it_has_heard(guest):
+    refused = guest.cluster.json("migrate", "db", *PATIENT, status=1)
+    assert "failed to flush a disk" in refused["failure"]["detail"]
+    assert syncs(guest, "vdb")
+    assert not syncs(guest)
+    eventually(lambda: syncs(guest), "the disk to work again")
+    guest.cluster.run("migrate", "db", *PATIENT)
+    assert (guest.shown()["host"], guest.stat().boot) == ("host-1", guest.boot)
+    assert succeeds(guest, "dd if=/dev/vda bs=4k skip=1600 count=1 iflag=direct | cmp -n 4096 - /bin/busybox")
+
+
+@pytest.mark.parametrize("disk", ["raw", "qcow2"], indirect=True)
+@pytest.mark.parametrize("flush", ["pause", "flush ahead"])
+def test_the_guests_next_sync_fails_and_it_moves_only_after_that(guest, disk, flush):
+    disk.fails = flush
+    guest.cluster.run("migrate", "db", *PATIENT, status=1)
+    assert not disk.fails
+    assert_stays_until_it_has_heard(guest)
+
+
+def test_a_flush_that_fails_after_its_pause_was_called_off_is_passed_on(guest, disk):
+    disk.fails, disk.writers_flush_s = "pause", 4
+    migration = guest.cluster.json("migrate", "db", *PATIENT, "--no-wait")["name"]
+    eventually(disk.qemu_has_flushed.is_set, "the pause")
+    guest.cluster.run("migration", "cancel", migration, status=None)
+    guest.cluster.await_state("migration", migration, "FAILED", "CANCELLED")
+    disk.writers_flush_s = 0
+    assert_stays_until_it_has_heard(guest)
+
+
+def test_a_guest_does_not_leave_while_a_flush_ahead_may_yet_fail(guest, disk):
+    disk.fails, disk.flush_s, disk.writers_flush_s = "late flush ahead", 2, -2
+    guest.cluster.run("migrate", "db", *PATIENT, status=None)
+    # Now and then the pause falls between two flushes, and none fails.
+    disk.flush_s = disk.writers_flush_s = 0
+    assert syncs(guest) == bool(disk.fails)
