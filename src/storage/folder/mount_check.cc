@@ -57,6 +57,7 @@ class Racer {
   void race() {
     std::vector<Duration> times;
     Duration rest{};
+    bool other_has_reported = false;
     leave_marks();
     for (Time give_up = Time::clock::now() + patience_; changes_ < kChangesOfWinner;) {
       // This fills any cache with answers that are about to be wrong.
@@ -70,8 +71,10 @@ class Racer {
         give_up = Time::clock::now() + patience_;
       }
       if (won) {
-        // Hosts that disagree on a winner may also disagree on where the race ends.
-        if (mount_.read(file(other_, "report"))) break;
+        // Hosts that disagree on a winner may also disagree on where the race ends. Only a file that is won after the
+        // other has reported lies beyond its end: since this win, it may have won files that are yet to be tried here.
+        if (other_has_reported) break;
+        other_has_reported = mount_.read(file(other_, "report")).has_value();
         // A host that keeps winning rests for longer, until the other has caught up.
         rest = std::min(2 * rest + times.back() / 4, kLongestRest);
         std::this_thread::sleep_for(rest * std::uniform_real_distribution<>{}(random_));

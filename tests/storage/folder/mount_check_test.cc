@@ -19,7 +19,7 @@ struct Server {
 };
 
 // A cached answer is used a few more times, and then expires.
-class FakeMount final : public CheckedMount {
+class FakeMount : public CheckedMount {
  public:
   FakeMount(Server& server, std::string identity, Flaw flaw)
       : server_(server), identity_(std::move(identity)), flaw_(flaw) {}
@@ -57,21 +57,51 @@ class FakeMount final : public CheckedMount {
   std::map<std::string, int> hits_;
 };
 
-// Only the second mount has the flaw. Returns what the first host is told.
-MountFindings check(Flaw flaw, const std::string& second_identity = "second") {
-  Server server;
+// A sound mount of the second host. It lets the first win file 1, and so the last file. After each win of its own, it
+// hangs until the first has won two more files or has reported.
+class HangingMount final : public FakeMount {
+ public:
+  explicit HangingMount(Server& server) : FakeMount(server, "second", Flaw::kNone) {}
+
+  bool create(const std::string& name, const std::string& bytes) override {
+    if (name == "1") await("1");
+    const bool won = FakeMount::create(name, bytes);
+    if (won && bytes == "b") await(std::to_string(std::stoi(name) + 2));
+    return won;
+  }
+
+ private:
+  void await(const std::string& name) {
+    while (!read(name) && !read("a-report")) std::this_thread::sleep_for(200us);
+  }
+};
+
+// Returns what the first host is told.
+MountFindings check(Server& server, CheckedMount& second) {
   FakeMount first(server, "first", Flaw::kNone);
-  FakeMount second(server, second_identity, flaw);
   auto theirs = std::async(std::launch::async, [&] { return check_mount(second, CheckSide::kSecond, 1min).value(); });
   const MountFindings ours = check_mount(first, CheckSide::kFirst, 1min).value();
   EXPECT_EQ(theirs.get().is_sound(), ours.is_sound());
   return ours;
 }
 
+// Only the second mount has the flaw.
+MountFindings check(Flaw flaw, const std::string& second_identity = "second") {
+  Server server;
+  FakeMount second(server, second_identity, flaw);
+  return check(server, second);
+}
+
 TEST(MountCheck, PassesSoundMounts) {
   const MountFindings found = check(Flaw::kNone);
   EXPECT_TRUE(found.is_sound());
   EXPECT_GT(found.races, 100u);
+}
+
+TEST(MountCheck, PassesAHostThatIsOvertakenAtTheEnd) {
+  Server server;
+  HangingMount second(server);
+  EXPECT_TRUE(check(server, second).is_sound());
 }
 
 TEST(MountCheck, FindsANameThatIsCreatedTwice) {
