@@ -7,4 +7,5 @@
 **The attempt.** Commit 89f74654 timed QEMU's own flush instead, and the script passed. [It was undone](unflushed-qcow2-tables-overrun-a-pause.md).
 To take the write for the later one would refuse, on slow storage, every idle guest whose last act was to write and sync.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, which is expected to fail. It is listed as a race: if a sample falls between the sync and the write, Baton sees their order and refuses the move.
+That happened in one full run of the tests, at a load of about 80.
