@@ -22,13 +22,7 @@ std::string disks_of(const v1::QemuSettings& settings) {
 }
 
 std::string nics_of(const v1::Vm& vm) {
-  const v1::QemuSettings& settings = vm.spec().qemu();
-  std::vector<std::string> nics(settings.nics_size());
-  for (int nic = 0; std::string & text : nics) {
-    text = qemu::to_string(qemu::mac_of(VmName{vm.name()}, settings, nic)) + " on " + settings.nics(nic).bridge();
-    ++nic;
-  }
-  return fmt::format("{}", fmt::join(nics, ", "));
+  return fmt::format("{}", fmt::join(qemu::addresses_of(VmName{vm.name()}, vm.spec().qemu()), ", "));
 }
 
 }  // namespace baton::cli

@@ -2,6 +2,7 @@
 #include <deque>
 #include <ranges>
 
+#include "control/api/mac_addresses.h"
 #include "control/api/policies.h"
 #include "control/api/selection.h"
 #include "control/parts.h"
@@ -102,6 +103,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), parts.context);
   if (absl::Status status = yield_to_later_calls(write, existence_of(request.name()), seen, fleet); !status.ok())
     return status;
+  if (absl::Status status = reserve_mac_addresses(write.transaction, record, fleet); !status.ok()) return status;
   book(write.transaction, host, parts.context);
   if (reserve > 0) parts.spare_room.book_for_vm(write.transaction);
   keep_apart(write.transaction, record.policy(), host, fleet);

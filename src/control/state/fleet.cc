@@ -11,6 +11,7 @@
 #include "control/state/keys.h"
 #include "hypervisor/shape.h"
 #include "migration/ownership/record.h"
+#include "qemu/settings/settings.h"
 
 namespace baton::control {
 namespace {
@@ -408,6 +409,9 @@ void Fleet::index(const Vm& vm, bool present) {
   if (vm.revision == 0) return;
   vms_by_generation_[vm.record.generation()] += step;
   vms_by_group_.set(vm.record.policy().group(), vm.name, present);
+  for (const std::string& address : qemu::addresses_of(VmName{vm.name}, vm.record.spec().qemu())) {
+    vms_by_address_.set(address, vm.name, present);
+  }
   if (!vm.record.deleting()) vms_by_missing_in_[vm.record.missing_in()] += step;
   if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
   if (vm.record.deleting() || !vm.record.leftovers().empty()) set_member(untidy_, vm.name, present);

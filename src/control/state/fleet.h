@@ -325,6 +325,8 @@ class Fleet : public store::Store::Follower {
   // For each name, the hosts whose lists of unrecorded copies have it. See unrecorded.h.
   const Index& hosts_by_unrecorded_vm() const { return hosts_by_unrecorded_vm_; }
   const Names& vms_in_group(const std::string& group) const { return vms_by_group_[group]; }
+  // As qemu::addresses_of() spells it.
+  const Names& vms_with_address(const std::string& address) const { return vms_by_address_[address]; }
   const Names& migrations_of_vm(const std::string& vm) const { return migrations_by_vm_[vm]; }
   const Names& migrations_of_host(const std::string& host) const { return migrations_by_host_[host]; }
   const Names& migrations_of_drain(const std::string& drain) const { return migrations_by_drain_[drain]; }
@@ -448,6 +450,7 @@ class Fleet : public store::Store::Follower {
   Counts vms_by_missing_in_;
   Index hosts_by_unrecorded_vm_;
   Index vms_by_group_;
+  Index vms_by_address_;
   Index migrations_by_vm_;
   Index migrations_by_host_;
   Index migrations_by_drain_;

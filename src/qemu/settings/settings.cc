@@ -102,6 +102,15 @@ std::string to_string(const Mac& mac) {
   return fmt::format("{:02x}", fmt::join(mac, ":"));
 }
 
+std::vector<std::string> addresses_of(const VmName& vm, const v1::QemuSettings& settings) {
+  std::vector<std::string> addresses;
+  addresses.reserve(settings.nics_size());
+  for (int nic = 0; nic < settings.nics_size(); ++nic) {
+    addresses.push_back(to_string(mac_of(vm, settings, nic)) + " on " + settings.nics(nic).bridge());
+  }
+  return addresses;
+}
+
 std::set<std::string> features_needed_by(const v1::VmSpec& spec) {
   if (!hypervisor::is_real_guest(spec)) return {};
   std::set<std::string> features{"machine:" + machine_type_of(spec.qemu()), "cpu:" + cpu_model_of(spec.qemu())};

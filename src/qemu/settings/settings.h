@@ -4,6 +4,7 @@
 #include <array>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "baton/v1/spec.pb.h"
@@ -28,6 +29,8 @@ std::string machine_type_of(const v1::QemuSettings& settings);
 std::string cpu_model_of(const v1::QemuSettings& settings);
 Mac mac_of(const VmName& vm, const v1::QemuSettings& settings, int nic);
 std::string to_string(const Mac& mac);
+// "MAC on BRIDGE", for each NIC.
+std::vector<std::string> addresses_of(const VmName& vm, const v1::QemuSettings& settings);
 
 // None, for a VM of another backend.
 std::set<std::string> features_needed_by(const v1::VmSpec& spec);

@@ -1,0 +1,13 @@
+// Keeps two guests on one bridge from having the same MAC address, with which each would take the other's frames.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "control/state/fleet.h"
+
+namespace baton::control {
+
+// Refuses a new VM one of whose addresses is taken. Otherwise, the transaction fails if one is taken before it.
+absl::Status reserve_mac_addresses(store::Transaction& transaction, const cluster::VmRecord& vm, const Fleet& fleet);
+
+}  // namespace baton::control
