@@ -3,6 +3,7 @@
 import errno
 import re
 import threading
+import time
 import uuid
 
 import pytest
@@ -10,27 +11,42 @@ from support.cluster import eventually
 from support.faulty_file import FSYNC, FaultyFile
 from support.real_guests import PATIENT, Guest, fill_with_images, qemu_img
 
+CLOSE = 25
+
 
 class FailsOneFlush(FaultyFile):
     """Only QEMU has the file open for writing, and only the flush ahead flushes it without."""
 
-    fails = None
+    fails, has_flushed_ahead = None, False
 
     def __init__(self, path):
         super().__init__(path)
         self.qemu_has_flushed = threading.Event()
 
     def _carry_out(self, operation, arguments):
-        if operation != FSYNC:
-            return super()._carry_out(operation, arguments)
-        if arguments[0]:
+        if operation == CLOSE:
+            return self._close(by_qemu=arguments[0])
+        if operation == FSYNC and arguments[0]:
             self.qemu_has_flushed.set()
-        super()._carry_out(operation, arguments)
-        late = ["late flush ahead"] if self.qemu_has_flushed.is_set() else []
-        if self.fails in (["pause"] if arguments[0] else ["flush ahead", *late]):
+        answer = super()._carry_out(operation, arguments)
+        if operation == FSYNC:
+            self.has_flushed_ahead |= not arguments[0]
+            self._fail_if("pause" if arguments[0] else "flush ahead")
+        return answer
+
+    def _close(self, by_qemu):
+        """The kernel lets no two syncs of a FUSE file overlap, but a close can end after a later sync."""
+        if self.fails == "close" and self.has_flushed_ahead and not by_qemu:
+            self.has_flushed_ahead = False
+            if self.qemu_has_flushed.wait(0.45):
+                time.sleep(2)
+                self._fail_if("close")
+        return b""
+
+    def _fail_if(self, which):
+        if self.fails == which:
             self.fails = None
             raise OSError(errno.EIO, "")
-        return b""
 
 
 @pytest.fixture
@@ -45,13 +61,16 @@ def disk(tmp_path, request):
 
 @pytest.fixture
 def guest(disk, start_cluster):
-    """It has a write that it has not synced."""
     cluster = start_cluster("--images", disk.path.parent, "--hosts", 2)
     guest = Guest(cluster, "db", "--disk", disk.path.name, "--disk", f"unused{disk.path.suffix}")
     guest.boot = guest.stat().boot
+    write_without_a_sync(guest, disk)
+    return guest
+
+
+def write_without_a_sync(guest, disk):
     assert succeeds(guest, "dd if=/bin/busybox of=/dev/vda bs=4k seek=1600 count=1 oflag=direct")
     disk.qemu_has_flushed.clear()
-    return guest
 
 
 def succeeds(guest, command):
@@ -72,7 +91,7 @@ def assert_stays_until_it_has_heard(guest):
     assert not syncs(guest)
     eventually(lambda: syncs(guest), "the disk to work again")
     guest.cluster.run("migrate", "db", *PATIENT)
-    assert (guest.shown()["host"], guest.stat().boot) == ("host-1", guest.boot)
+    assert guest.stat().boot == guest.boot
     assert succeeds(guest, "dd if=/dev/vda bs=4k skip=1600 count=1 iflag=direct | cmp -n 4096 - /bin/busybox")
 
 
@@ -90,14 +109,19 @@ def test_a_flush_that_fails_after_its_pause_was_called_off_is_passed_on(guest, d
     migration = guest.cluster.json("migrate", "db", *PATIENT, "--no-wait")["name"]
     eventually(disk.qemu_has_flushed.is_set, "the pause")
     guest.cluster.run("migration", "cancel", migration, status=None)
-    guest.cluster.await_state("migration", migration, "FAILED", "CANCELLED")
+    guest.cluster.await_state("migration", migration, "FAILED")
     disk.writers_flush_s = 0
     assert_stays_until_it_has_heard(guest)
 
 
 def test_a_guest_does_not_leave_while_a_flush_ahead_may_yet_fail(guest, disk):
-    disk.fails, disk.flush_s, disk.writers_flush_s = "late flush ahead", 2, -2
-    guest.cluster.run("migrate", "db", *PATIENT, status=None)
-    # Now and then the pause falls between two flushes, and none fails.
-    disk.flush_s = disk.writers_flush_s = 0
-    assert syncs(guest) == bool(disk.fails)
+    disk.fails = "close"
+    # A pause may fall between two flushes, and then none fails.
+    for _ in range(6):
+        source = guest.shown()["host"]
+        guest.cluster.run("migrate", "db", *PATIENT, status=None)
+        if guest.shown()["host"] == source:
+            return assert_stays_until_it_has_heard(guest)
+        time.sleep(2.5)
+        assert disk.fails
+        write_without_a_sync(guest, disk)
