@@ -10,9 +10,9 @@
 #include "qemu/machine/images.h"
 #include "qemu/machine/monitor.h"
 #include "qemu/machine/run_history.h"
-#include "qemu/machine/throttle.h"
 #include "qemu/network/nic.h"
 #include "qemu/process/launch.h"
+#include "qemu/process/throttle.h"
 
 namespace baton::qemu {
 

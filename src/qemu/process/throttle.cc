@@ -1,5 +1,5 @@
 // A thread is traced only while it is held, so QEMU's signals to it are not delayed otherwise.
-#include "qemu/machine/throttle.h"
+#include "qemu/process/throttle.h"
 
 #include <sys/ptrace.h>
 #include <sys/wait.h>
