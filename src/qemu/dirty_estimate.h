@@ -22,7 +22,7 @@ class DirtyEstimate {
   explicit DirtyEstimate(Bytes memory) : memory_(memory), remaining_(memory) {}
 
   void on_counters(const Counters& counters);
-  void on_read(Bytes bytes) { remaining_ -= bytes; }
+  void on_read(Bytes bytes, Time now);
   Bytes at(Time now, Time pass_began) const;
 
  private:
@@ -32,6 +32,7 @@ class DirtyEstimate {
   Bytes found_;
   Time found_at_ = kNever;
   Rate rate_;
+  Time read_at_{};
 };
 
 }  // namespace baton::qemu

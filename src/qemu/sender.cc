@@ -218,7 +218,7 @@ size_t Sender::receive(std::span<std::byte> into) {
   if (length == 0 || (length < 0 && errno != EAGAIN)) socket_ = {};
   if (length <= 0) return 0;
   if (stream_) stream_->hash(into.first(length));
-  dirty_.on_read(Bytes{static_cast<uint64_t>(length)});
+  dirty_.on_read(Bytes{static_cast<uint64_t>(length)}, Time::clock::now());
   return length;
 }
 
