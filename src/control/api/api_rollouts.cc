@@ -358,7 +358,8 @@ void Api::start_rollout(const Caller& caller, v1::StartRolloutRequest request, R
       if (!hosts.ok()) return hosts.status();
       v1::Rollout rollout = describe_rollout(request, parts_).rollout();
       rollout.set_spare_percent(parts_.spare_room.percent_without({}));
-      return rehearse_rollout(std::move(rollout), *hosts, parts_.context, parts_.reports, parts_.views);
+      return rehearse_rollout(std::move(rollout), *hosts, parts_.context, parts_.reports, parts_.views,
+                              parts_.spare_room);
     });
   }
   parts_.calls.change(

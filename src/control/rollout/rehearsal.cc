@@ -24,8 +24,15 @@ absl::Status check_reserve(const v1::RolloutLimits& limits, const Names& hosts, 
       limits.reserve_percent(), static_cast<int>(most));
 }
 
+std::string why_reserve_holds_back(const std::string& host, uint32_t reserve_percent, SpareRoom& spare_room) {
+  const double percent = spare_room.percent_without({host});
+  if (percent >= reserve_percent) return "";
+  return fmt::format("{}% must stay free, and with {} out only {}% would be", reserve_percent, host,
+                     static_cast<int>(percent));
+}
+
 v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Context& context, const Reports& reports,
-                             const Views& views) {
+                             const Views& views, SpareRoom& spare_room) {
   const Fleet& fleet = context.fleet;
   std::vector<const Host*> fullest;
   for (const std::string& name : hosts) {
@@ -40,14 +47,17 @@ v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Cont
   Feasibility feasibility(each, {}, context, reports);
   for (const Host* host : fullest) {
     const v1::Drain drain = views.rehearsal(each, {host->name}, feasibility);
-    if (host->up() && drain.blockers().empty()) continue;
+    const std::string reason =
+        !host->up() ? "it is not up"
+        : drain.blockers().empty()
+            ? why_reserve_holds_back(host->name, rollout.limits().reserve_percent(), spare_room)
+            : why_blocked(drain.blockers(0).vm(), drain.blockers(0).failure(), drain.vms_blocked());
+    if (reason.empty()) continue;
     v1::RolloutHost& blocked = *rollout.add_hosts();
     blocked.set_name(host->name);
     blocked.set_rack(host->spec().rack());
     blocked.set_state(v1::RolloutHost::BLOCKED);
-    blocked.set_reason(host->up()
-                           ? why_blocked(drain.blockers(0).vm(), drain.blockers(0).failure(), drain.vms_blocked())
-                           : "it is not up");
+    blocked.set_reason(reason);
   }
   rollout.set_state(v1::Rollout::DRY_RUN);
   rollout.set_hosts_rehearsed(fullest.size());

@@ -11,9 +11,12 @@ namespace baton::control {
 // Refuses a reserve under which none of the hosts could be begun.
 absl::Status check_reserve(const v1::RolloutLimits& limits, const Names& hosts, SpareRoom& spare_room);
 
-// The answer to a dry run. It makes a drain's dry run for each host by itself, in the fleet as it is now.
+// Empty if the reserve leaves room to begin that host.
+std::string why_reserve_holds_back(const std::string& host, uint32_t reserve_percent, SpareRoom& spare_room);
+
+// The answer to a dry run. It tries the reserve and a drain for each host by itself, in the fleet as it is now.
 v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Context& context, const Reports& reports,
-                             const Views& views);
+                             const Views& views, SpareRoom& spare_room);
 
 // "VM web-0 (and 2 more) cannot move: ...", where `count` includes that VM.
 std::string why_blocked(const std::string& vm, const v1::Failure& failure, size_t count);

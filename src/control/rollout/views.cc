@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "control/migrations/schedule.h"
+#include "control/rollout/rehearsal.h"
 #include "control/rollout/steps.h"
 #include "control/status/reboot_safety.h"
 
@@ -131,8 +132,9 @@ std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& vie
   if (counts.ready() > 0) return wait_for_workers(rollout, context);
   if (counts.pending() == 0) return counts.blocked() > 0 ? "its blocked hosts" : "";
   if (next.one_is_due) return "";
-  return fmt::format("room: {}% must stay free with another host out, and {:.1f}% is free now",
-                     view.limits().reserve_percent(), view.spare_percent());
+  const std::string& host = *rollout.hosts_in[RolloutHost::PENDING].begin();
+  const std::string why = why_reserve_holds_back(host, view.limits().reserve_percent(), spare_room);
+  return why.empty() ? "" : "room: " + why;
 }
 
 // When it was started or resumed, or its latest wait for tenants ended.
@@ -143,6 +145,23 @@ uint64_t working_since(const Rollout& rollout, const ClusterClock& clock) {
 
 uint64_t last_progress(const Rollout& rollout, const ClusterClock& clock) {
   return std::max(working_since(rollout, clock), rollout.report_times.empty() ? 0 : *rollout.report_times.rbegin());
+}
+
+// Whether a VM that it has yet to move must wait for longer than that. Many calls answer with a rollout, so this looks
+// at a bounded number of hosts.
+bool tenants_outlast(Duration time, const Rollout& rollout, const Context& context) {
+  for (const auto state : {RolloutHost::EMPTYING, RolloutHost::PENDING}) {
+    size_t tried = 0;
+    for (const std::string& name : rollout.hosts_in[state]) {
+      const Host& host = context.fleet.hosts().at(name);
+      const auto waits = [&](const Vm* vm) {
+        return vm->owner == &host && wait_for_schedule(*vm, rollout, context) > time;
+      };
+      if (std::ranges::any_of(host.vms, waits)) return true;
+      if (++tried == kMostHostsOfOneState) break;
+    }
+  }
+  return false;
 }
 
 // Nothing until about a window's worth of hosts have been reported since it has been working.
@@ -185,7 +204,8 @@ v1::Rollout RolloutViews::summary(const Rollout& rollout) const {
   view.set_hosts_stuck(stuck.size());
   view.set_waiting_for(wait_of(rollout, stuck, view, context, spare_room));
   const std::optional<Duration> left = time_left(rollout, context.clock);
-  if (left && !view.awaits_tenants()) view.set_seconds_left(to_seconds(*left));
+  if (left && !view.awaits_tenants() && !tenants_outlast(*left, rollout, context))
+    view.set_seconds_left(to_seconds(*left));
   return view;
 }
 

@@ -417,9 +417,11 @@ v1::Tally Source::tally() const {
   return tally;
 }
 
-Bytes Source::unsent() const {
+Bytes Source::unsent(Time now) const {
   if (stage_ < Stage::kPrecopy || (stage_ == Stage::kPrecopy && flow_.round == 0)) return state_size_;
-  if (stage_ > Stage::kPrecopy || flow_.round > 1 || flow_.round_sent) return {};
+  if (stage_ > Stage::kPrecopy) return {};
+  if (const Situation situation = this->situation(now); situation.waits_for_cap()) return situation.left();
+  if (flow_.round > 1 || flow_.round_sent) return {};
   return flow_.memory_left + devices_.copyable();
 }
 

@@ -64,8 +64,8 @@ class Source {
   cluster::Ending ending() const;
   v1::Tally tally() const;
 
-  // What it has yet to send for the first time.
-  Bytes unsent() const;
+  // What it has yet to send for the first time; or, while a cap puts its pause off, all that is left.
+  Bytes unsent(Time now) const;
   Duration longest_load(Time now) const { return devices_.longest_load(now); }
   v1::Progress report(Time now);
 
