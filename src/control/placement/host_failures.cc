@@ -73,7 +73,8 @@ void HostFailures::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision
 
 void HostFailures::on_ending(const Vm& vm) {
   const cluster::Ending& ending = vm.record.ending();
-  if (ending.blameless()) return;
+  // An order to end the VM ends the arriving copy too.
+  if (ending.blameless() || vm.record.deleting() || vm.record.power() != cluster::VmRecord::ON) return;
   std::string what = fmt::format("did not get VM {} from {}: {}", vm.name, ending.source(), ending.failure().detail());
   switch (ending.failure().reason()) {
     case v1::REASON_NO_CAPACITY:

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "control/fencing/fence.h"
+#include "control/hosts/fenced_runs.h"
 #include "control/state/keys.h"
 #include "host/beat/beat_file.h"
 
@@ -54,6 +55,10 @@ const MethodResult* Fencer::Suspect::off_by() const {
   if (std::ranges::any_of(reading, &MethodResult::machine_is_on)) return nullptr;
   const auto off = std::ranges::find_if(reading, &MethodResult::all_off);
   return off == reading.end() ? nullptr : &*off;
+}
+
+bool Fencer::Suspect::confirmed_cut_is_pending() const {
+  return confirmed_cut && confirmed_cut->second == host.record.cut_pending_until();
 }
 
 Fencer::Fencer(Context& context, Helpers helpers)
@@ -133,6 +138,8 @@ std::optional<PowerHold> Fencer::advance(Suspect& suspect) {
   const Duration rest = std::max(kReadEvery, kRestForEachSuspect * std::ssize(suspects_));
   if (!suspect.busy && off && is_due && !may_be_contradicted) {
     if (ensure_fresh(suspect, *off)) fence(suspect);
+  } else if (!suspect.busy && suspect.confirmed_cut_is_pending() && is_cut_pending(host, context_)) {
+    record_cut_as_done(suspect);
   } else if (!suspect.busy && suspect.read_at < now - rest) {
     read(suspect);
   }
@@ -336,6 +343,19 @@ void Fencer::cut(Suspect& suspect, const v1::PowerMethod& method, Time deadline,
   });
 }
 
+// No fence is at hand to say so, and the host may be turned on first. The time stays, as a sign that it has been cut.
+void Fencer::record_cut_as_done(Suspect& suspect) {
+  const Host& host = suspect.host;
+  suspect.busy = true;
+  cluster::HostRecord record = host.record;
+  record.set_cut_pending_until(std::max(suspect.confirmed_cut->first, context_.clock.now_ms()));
+  store::Transaction transaction{.conditions = {helpers_.membership.term()}};
+  swap_in(transaction, keys::kHost + host.name, host.revision, record);
+  context_.commit(std::move(transaction), [ref = ref(suspect)](const store::Outcome&) {
+    if (const std::shared_ptr<Suspect> suspect = ref.lock()) suspect->busy = false;
+  });
+}
+
 void Fencer::set_about_to_be_fenced(Suspect& suspect, bool soon) {
   if (const auto rank = std::exchange(suspect.rank, std::nullopt)) ranks_.erase(*rank);
   if (soon) suspect.rank = ranks_.insert(highest_priority_on(suspect.host));
@@ -347,8 +367,7 @@ void Fencer::fence(Suspect& suspect) {
   cluster::HostRecord record = host.record;
   record.set_fenced_through(describe(suspect.off_by()->method));
   // That cut has arrived. An earlier one still may.
-  if (suspect.confirmed_cut && suspect.confirmed_cut->second == record.cut_pending_until())
-    record.set_cut_pending_until(suspect.confirmed_cut->first);
+  if (suspect.confirmed_cut_is_pending()) record.set_cut_pending_until(suspect.confirmed_cut->first);
   store::Transaction transaction = fence_write(host, std::move(record), context_);
   transaction.conditions.push_back(helpers_.membership.term());
   transaction.conditions.push_back({.key = keys::kPower + host.name, .revision = helpers_.table.of(host).revision});

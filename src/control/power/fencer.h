@@ -69,6 +69,7 @@ class Fencer : private Fleet::Listener {
 
     // The method that shows the host to be off, unless another device says otherwise.
     const MethodResult* off_by() const;
+    bool confirmed_cut_is_pending() const;
   };
   using Ref = std::weak_ptr<Suspect>;
 
@@ -89,6 +90,7 @@ class Fencer : private Fleet::Listener {
   void record_intent(Suspect& suspect, const v1::PowerMethod& method);
   void cut(Suspect& suspect, const v1::PowerMethod& method, Time deadline, std::pair<uint64_t, uint64_t> pending);
   void set_about_to_be_fenced(Suspect& suspect, bool soon);
+  void record_cut_as_done(Suspect& suspect);
   void fence(Suspect& suspect);
   void record_hold(Suspect& suspect, const PowerHold& hold);
   void record_read_as_off(Suspect& suspect);

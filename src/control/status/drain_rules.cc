@@ -76,7 +76,8 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
     const bool found_no_host = latest->reason() == v1::REASON_INCOMPATIBLE && migration.attempts() == 0;
     const v1::Reason reason = found_no_host ? v1::REASON_NO_CAPACITY : latest->reason();
     const int count = ++failures[reason];
-    if (reason == v1::REASON_DEADLINE && count == tries_allowed(reason) && !drain.record.out_of_time() &&
+    const bool lacked_bandwidth = reason == v1::REASON_DEADLINE || reason == v1::REASON_STALLED;
+    if (lacked_bandwidth && count == tries_allowed(reason) && !drain.record.out_of_time() &&
         shares_a_cap(vm, drain, fleet)) {
       standing.goes_last = true;
       continue;

@@ -255,6 +255,7 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
   }
   const auto unclean = unclean_hosts(migration.record, vm.record);
   if (migration.stored().state() == v1::Migration::CLEANING_UP) {
+    if (unclean.empty()) return "";
     return fmt::format("waiting for {} to clean up, or to be fenced", fmt::join(unclean, " and "));
   }
   if (!vm.owner->up()) return fmt::format("waiting for host {}, which is unreachable", vm.owner->name);

@@ -368,7 +368,9 @@ void Source::on_refused(Time now) {
 }
 
 void Source::on_process_lost(Actions& actions) {
-  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the VM's process on the source died"), actions);
+  cluster::Ending ending = failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the VM's process on the source died");
+  ending.set_blameless(true);
+  end(std::move(ending), actions);
 }
 
 void Source::protocol_error(std::string_view what, Actions& actions) {

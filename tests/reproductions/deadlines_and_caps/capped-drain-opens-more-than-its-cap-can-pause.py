@@ -10,6 +10,8 @@ from rig.migration_probe import Lab
 
 VMS = "count = 10\nmemory_mib = 1\n[[vms.devices]]\ncount = 2\ninitial_mib = 0.1\nfinal_kib = 4096"
 
+TIMED = True
+
 
 def main():
     with Lab("--hosts", 3) as c:
