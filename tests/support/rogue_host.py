@@ -24,6 +24,9 @@ def monotonic_ms():
 class RogueHost(contextlib.AbstractContextManager):
     def __init__(self, cluster, name, answers_challenges=True, seen=None, version="0.2.0"):
         """With `seen`, a position of the store to show, it need not be welcomed."""
+        if answers_challenges:
+            # The controller hangs up on a Hello whose registration loses to its own write that the host is away.
+            cluster.await_state("host", name, "UNREACHABLE")
         self._outgoing, self._incoming = queue.Queue(), queue.Queue()
         self._channel = channel(cluster, cluster.dir / f"certs/host-{name}")
         attach = self._channel.stream_stream(ATTACH, HostMessage.SerializeToString, ControllerMessage.FromString)
