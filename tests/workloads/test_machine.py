@@ -68,6 +68,8 @@ def round_trips_ms(network, source, destination, count=100):
     """Of one byte over TCP, from the shortest to the longest."""
     near, far = connect(network, source, destination)
     times = []
+    # Otherwise each wait for a processor would count as part of a round trip.
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     for _ in range(count):
         began = time.monotonic()
         for sender, receiver in ((near, far), (far, near)):

@@ -1,0 +1,9 @@
+# The test of jitter measured its own waits for a processor
+
+**How it showed.** `test_jitter_adds_up_to_so_much_to_a_round_trip` found a median of 9.9 ms, and in another run 9.7 ms, where 7.3 ± 1 is right. Other work was sharing its cores.
+
+**Cause.** `baton-delay` has a real-time priority, but the thread that timed the round trips had none, and it wakes twice in each.
+Beside 30 busy loops on two cores the median was 9.2 and 8.5 ms; with a real-time priority it was 7.4 ms both times.
+Each loop needs a session of its own to show this, since the kernel shares processors out by session.
+
+**Fix.** The thread measures at a real-time priority. The limits, counts and seed are the same. The test then passed 10 of 10 runs beside 40 such loops.
