@@ -24,7 +24,6 @@ probable overload, or three new rules that were wrong and were corrected.
 - After the restore of a backup from before a rename, a stopped guest stayed `unknown`. A migration that had just completed showed 0 bytes sent.
 - With 0.1% loss and a round trip of 20 ms, tenants kept under 0.45 in 4 runs of 4, and in 2 of 4 on 0ac9812a. With the drain begun later they kept it all, so TCP's start may inflate the baseline.
 - A host's power was cut, and it was not fenced in the 5 s for which it was off.
-- `DataDisk.ALostProcessDoesNotPassForAnEmptyDisk` fails about 4% of its repeats in one process under load, on 0ce8a3db too. It has not failed under CTest.
 - `RealGuest.MovesBackAndForth…` failed once under load, and then passed 431 times.
 
 ## Suspected

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "tests/support/scratch.h"
 
@@ -23,6 +24,12 @@ pid_t only_child() {
 
 class DataDisk : public ::testing::Test {
  protected:
+  // An earlier test's process is reaped in the background, and until then would be taken for this one's.
+  void SetUp() override {
+    for (const Time give_up = Time::clock::now() + 30s; only_child() != 0; std::this_thread::sleep_for(1ms)) {
+      ASSERT_LT(Time::clock::now(), give_up) << "an earlier test has left a process behind";
+    }
+  }
   bool put(Disk& user, const std::string& bytes) const {
     return user.with_lock(file, [&] { return user.overwrite(file, bytes); });
   }
