@@ -35,5 +35,17 @@ process later. The guest runs meanwhile, but those behind it in the line wait.
 of its 500 ms. It is now told, as when the source gives the turn back. The tests are `ResumingDestination.TellsItsProcessThatNoPauseFollowsALostLink` and
 `TellsItSoIfOnlyTheSourceHasNoticedTheLoss`.
 
+**Turns that go unused.** The rule broke once in CI's short audit, in 1 of 92 looks, at a load of about 100. That record was not kept. It held in five
+audits of that seed beside 4 to 20 busy loops, three of them with programs that logged each change of priority. Those logs and the code showed two more ways to keep it:
+
+- A source whose link was full of other pauses took a turn, could not use it, gave it back after a tick and asked again at once. The arriving process had the priority for that whole wait:
+  0.8 s in a trial behind one long pause. The source now asks again only when its link has room, and the same trial gave 0.05 s.
+  This may be what `scripts/audit --peak 2000` saw, which was not run again. The test is `SourceTest.AsksForNoMoreTurnsWhileOtherPausesFillItsLink`.
+- When a turn ran out and nothing came from the source, the agent did not tell the process. That kept the priority for 500 ms from the last request, and the audit looks every 500 ms,
+  so two requests in a row could break the rule. The process is now told when the turn ends, which is after 350 ms at the default budget. The test is `DestinationTest.TellsItsProcessWhenATurnRunsOutUnused`.
+
+Neither is proven to be what CI saw. The rule is unchanged, and it would also take two brief turns for one long one, if each met a look.
+The first fix costs a pause that has waited for its link one more round trip before it begins. The guest runs meanwhile.
+
 **What cannot be fixed.** A process must have the priority before the source hears of its turn, and a device may regrow just after that. The pause then comes
 a whole load later. So a process can have the priority briefly, long before its pause. Whether that is what `scripts/audit --peak 2000` once saw, 2 s before a pause, is not known.

@@ -95,6 +95,15 @@ TEST_F(DestinationTest, TellsItsProcessWhenATurnIsGivenBack) {
   EXPECT_THAT(host.peer("turn_over {}"), IsEmpty());
 }
 
+TEST_F(DestinationTest, TellsItsProcessWhenATurnRunsOutUnused) {
+  reach_receiving();
+  host.peer("turn_request { budget_us: 300000 number: 1 }");
+  host.vm("caught_up {}");
+  ASSERT_THAT(host.grant_turn(), ElementsAre("peer turn"));
+  EXPECT_THAT(host.wait(299ms), IsEmpty());
+  EXPECT_THAT(host.wait(1ms), ElementsAre("vm stand_down"));
+}
+
 TEST_F(DestinationTest, AProcessThatWaitsInLineStandsDownAndCatchesUpAgainBeforeTheSourceHearsOfItsTurn) {
   reach_receiving();
   host.peer("turn_request { budget_us: 350000 number: 1 }");

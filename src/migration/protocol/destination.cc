@@ -350,7 +350,7 @@ Time Destination::advance(Time now, Actions& actions) {
   answer(actions);
   const Time next_in_line = wait_in_line(now, actions);
   if (turn_ && now >= turn_->held_until) tell_turn(now, actions);
-  if (turn_ && now >= turn_->expires) turn_.reset();
+  if (turn_ && now >= turn_->expires) finish_ ? turn_.reset() : cancel_turn(actions);
   quiet_for_ += now - quiet_at_.value_or(now);
   quiet_at_ = quiet_until() ? std::optional{now} : std::nullopt;
   const Time next = std::min(turn_ ? std::min({turn_->held_until, turn_->expires, next_in_line}) : kNever, next_look);

@@ -219,6 +219,9 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
   }
   if (!turn_) {
     if (!gate_open) return situation.now < no_pause_before_ ? no_pause_before_ : kNever;
+    // The destination has real-time priority throughout a turn, even one that cannot be used. The first request is what
+    // tells the link how much room this pause needs.
+    if (turns_ > 0 && !flow_.room_to_pause) return situation.now + host_.tick / 16;
     turn_ = Turn{.number = ++turns_, .asked_at = situation.now};
     demand_.pause_transfer = transfer;
     demand_.pause_size = situation.left();
