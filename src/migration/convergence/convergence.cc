@@ -106,7 +106,9 @@ bool Convergence::advance(const Situation& situation, bool armed, bool may_pause
   }
   const uint32_t calming =
       calming_.advance(situation, gaps_.open(), first_round_out_, situation.limits.lost_earlier + guest_lost_, actions);
-  const uint32_t throttle = std::max(rounds_.throttle(), calming);
+  // A throttle that was lifted for a wait comes back only with the reservation that was given up for it.
+  const bool awaits_link = throttle_ == 0 && need.for_rounds && !situation.flow.has_reservation;
+  const uint32_t throttle = std::max(awaits_link ? 0 : rounds_.throttle(), calming);
   if (throttle > 0 && !armed) awaits_arming_since_ = situation.now;
   set_throttle(situation, armed ? throttle : 0, actions);
   demand.watches_destination = throttle_ > 0;

@@ -184,6 +184,12 @@ Duration Path::round_trip() const {
   return std::clamp(pongs_[0], std::min(pongs_[1], pongs_[2]), std::max(pongs_[1], pongs_[2]));
 }
 
+bool Path::awaits_chunk_sent_before(Time time) const {
+  return std::ranges::any_of(channels_, [&](const ChannelState& channel) {
+    return channel.received > 0 && !channel.chunks.empty() && channel.chunks.front().sent_at < time;
+  });
+}
+
 bool Path::lagging(Time now) const {
   const Duration overdue = 4 * (round_trip() + short_queue());
   return std::ranges::any_of(channels_, [&](const ChannelState& channel) {

@@ -218,8 +218,10 @@ void Scheduler::on_quiet(Time now, LinkId link, const peer::Quiet& quiet) {
 }
 
 void Scheduler::on_pong(Time now, LinkId link, Time pinged_at, const peer::Ping& pong) {
-  if (pong.stamp() == 0) return on_destinations_answer(link, pong);
+  if (pong.stamp() == 0) return on_destinations_answer(now, link, pong);
   Route& route = routes_.at(link);
+  // It has timed the silence, and not the path.
+  if (pinged_at < route.silence_ended_at) return;
   Path& path = route.path;
   path.on_pong(now - pinged_at, pong.has_answered_at() ? route.return_queue.on_answer(now, pong.answered_at()) : 0s);
   route.distance = std::min(route.distance, now - pinged_at);
@@ -289,7 +291,10 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.latest_trip = path.latest_trip();
   flow.held_back = entry->held_back;
   flow.kept_quiet = entry->held_back && entry->kept_quiet;
-  flow.destination_is_held_up = entry->questions >= kQuestionsToHoldUp;
+  // Each connection backs off by itself, so a channel may stay silent for as long again after the answers are back.
+  const bool channel_is_silent = path.awaits_chunk_sent_before(entry->route->silence_ended_at);
+  flow.destination_is_held_up =
+      entry->questions >= kQuestionsToHoldUp || (entry->outflow.demand().watches_destination && channel_is_silent);
   flow.path_failed_a_pause = entry->route->failed_a_pause;
   flow.host_rate = rate();
   flow.constraint = constraint_of(traffic());
@@ -480,6 +485,7 @@ Time Scheduler::watch_destinations(Time now) {
     Route& route = *entry->route;
     if (now >= route.next_question) {
       route.next_question = now + std::max(tuning_.tick, route.path.round_trip()) / 2;
+      ++route.unanswered_questions;
       ask_destination(entry->link);
     }
     due = std::min(due, route.next_question);
@@ -498,7 +504,9 @@ void Scheduler::ask_destination(LinkId link) {
   peers_.send(link, frame);
 }
 
-void Scheduler::on_destinations_answer(LinkId link, const peer::Ping& pong) {
+void Scheduler::on_destinations_answer(Time now, LinkId link, const peer::Ping& pong) {
+  Route& route = routes_.at(link);
+  if (std::exchange(route.unanswered_questions, 0) >= kQuestionsToHoldUp) route.silence_ended_at = now;
   for (const auto& entry : entries_) {
     if (entry->link != link || std::ranges::count(pong.held_up(), entry->vm.value) > 0) continue;
     if (std::exchange(entry->questions, 0) >= kQuestionsToHoldUp) stirred_.push_back(entry->vm);

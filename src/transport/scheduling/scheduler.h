@@ -75,6 +75,8 @@ class Scheduler {
     Time pinged_at{};
     // See watch_destinations.
     Time next_question{};
+    uint32_t unanswered_questions = 0;
+    Time silence_ended_at{};
     // Its shortest round trip.
     Duration distance = Duration::max();
     ReturnQueue return_queue;
@@ -148,7 +150,7 @@ class Scheduler {
   Time watch_queues(Time now);
   Time watch_destinations(Time now);
   void ask_destination(LinkId link);
-  void on_destinations_answer(LinkId link, const peer::Ping& pong);
+  void on_destinations_answer(Time now, LinkId link, const peer::Ping& pong);
   Time ping_every(Time now, const Entry& entry, Duration period);
   void watch_pause(Time now, Entry& entry) const;
   void count_waits(Time now);

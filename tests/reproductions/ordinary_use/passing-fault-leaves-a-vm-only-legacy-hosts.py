@@ -21,6 +21,9 @@ from rig.migration_probe import Lab, outcome
 VM = """memory_mib = 4
 devices = [{ count = 1, initial_mib = 0.2, stop_ms = 100, resume_ms = 60, regrow = [{ mib = 0.2, on = "pause" }] }]"""
 
+# The VM moves only if its regrowth is loaded within about 30 ms, inside a pause.
+TIMED = True
+
 
 def main():
     with Lab("--hosts", 10, "--legacy-hosts", 8) as lab:

@@ -88,8 +88,10 @@ TEST(Throttle, AnOutageUntilHalfTimeIsNotTakenForAStorm) {
   EXPECT_EQ(world.records.migrations.begin()->second.tally().guest_lost_us(), 0);
 }
 
-// The guest needs over half of the throttling that it may have.
-v1::Migration move_a_writer(Duration silence, Duration after = 200ms) {
+using Fault = std::function<void(World&)>;
+
+// The guest needs over half of the throttling that it may have. The fault comes that long after the throttle.
+v1::Migration move_a_writer(Duration after, const Fault& fault) {
   Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
   scenario.fleet.hosts.resize(2, {.link = Rate{25e6}});
   scenario.settings.set_deadline_ms(30'000);
@@ -100,25 +102,52 @@ v1::Migration move_a_writer(Duration silence, Duration after = 200ms) {
   stage.people.migrate(vm_name(0), host_name(1));
   EXPECT_TRUE(world.run_until([&] { return world.hosts[0].vms().find(vm_name(0))->throttle_percent() > 0; }, 20s));
   world.run_for(after);
-  world.hosts[1].agent_executor().hold();
-  world.run_for(silence);
-  world.hosts[1].agent_executor().release();
+  fault(world);
   stage.run_until_migrations_finish(40s);
   EXPECT_EQ(world.log.violation(), std::nullopt);
   return world.records.migrations.begin()->second;
 }
 
-TEST(Throttle, ASilenceLateInItCostsOnlyTime) {
-  EXPECT_EQ(move_a_writer(0s).state(), v1::Migration::COMPLETED);
-  const v1::Migration interrupted = move_a_writer(1s);
-  EXPECT_THAT(interrupted.failure().detail(), testing::HasSubstr("another migration may succeed"));
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(interrupted.state(), v1::Migration::COMPLETED), "interrupted");
+Fault frozen_destination(Duration length) {
+  return [=](World& world) {
+    world.hosts[1].agent_executor().hold();
+    world.run_for(length);
+    world.hosts[1].agent_executor().release();
+  };
 }
 
-// The same open bug. This guest has enough throttling left, but spends it while the path is still slow.
-TEST(Throttle, ASilenceAtItsStartCostsAWriterOnlyTime) {
-  const v1::Migration interrupted = move_a_writer(1s, /*after=*/0s);
+// The channel's own retransmission comes `channel_lag` after the link is back.
+Fault dark_link(Duration length, Duration channel_lag) {
+  return [=](World& world) {
+    world.network.cut(world.hosts[0].node(), world.hosts[1].node());
+    world.hosts[0].stall_channel(1, length + channel_lag);
+    world.run_for(length);
+    world.network.heal(world.hosts[0].node(), world.hosts[1].node());
+  };
+}
+
+// Its late answers to pings must not pass for the path's round trip.
+TEST(Throttle, ASilenceInItsFirstHalfCostsAWriterOnlyTime) {
+  for (const Duration length : {600ms, 1000ms, 2500ms}) {
+    for (const Duration after : {0ms, 100ms, 200ms}) {
+      SCOPED_TRACE(fmt::format("{} after {}", to_string(length), to_string(after)));
+      EXPECT_EQ(move_a_writer(after, frozen_destination(length)).state(), v1::Migration::COMPLETED);
+    }
+  }
+}
+
+TEST(Throttle, WaitsForAChannelThatStaysSilentAfterTheLinkIsBack) {
+  for (const Duration lag : {0ms, 400ms, 800ms}) {
+    SCOPED_TRACE(to_string(lag));
+    EXPECT_EQ(move_a_writer(20ms, dark_link(600ms, lag)).state(), v1::Migration::COMPLETED);
+  }
+}
+
+TEST(Throttle, ASilenceLateInItCostsOnlyTime) {
+  EXPECT_EQ(move_a_writer(300ms, frozen_destination(0s)).state(), v1::Migration::COMPLETED);
+  const v1::Migration interrupted = move_a_writer(300ms, frozen_destination(1s));
+  EXPECT_THAT(interrupted.failure().detail(), testing::HasSubstr("another migration may succeed"));
+  // Expected to fail: the bug is open, and among the README's known issues.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(interrupted.state(), v1::Migration::COMPLETED), "interrupted");
 }
 
