@@ -1,7 +1,10 @@
-# A `[drain]` table in `--config` breaks `baton drain list` (open)
+# A `[drain]` table in `--config` broke `baton drain list`
 
-**How it shows.** With settings for `baton drain` in the file, its subcommand is refused. Found by an independent test of the clients.
+**How it showed.** With settings for `baton drain` in the file, its subcommands were refused. Found by an independent test of the clients.
 
-**Cause.** Not traced. The table's values probably count as flags that were given to `drain` itself. No fix was tried.
+**Cause.** Those commands refuse the flags that start a drain, and the table's values counted as typed.
 
-**Test.** `tests/cli/test_config_tables.py`, which is expected to fail.
+**Fix.** In every program, a command's table is not applied when a command below it is run. Its keys are still checked, and its values are when
+that command itself is run. Only `drain` has both flags and commands today.
+
+**Test.** `tests/cli/test_config_tables.py`.

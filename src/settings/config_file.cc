@@ -38,6 +38,8 @@ class TomlFile final : public CLI::Config {
  private:
   static void collect(const toml::table& table, const CLI::App& command, const std::vector<std::string>& parents,
                       std::vector<CLI::ConfigItem>& items) {
+    // A table is for its own command, not for one below it. What is outside any table is for all.
+    const bool applies = parents.empty() || command.get_subcommands().empty();
     for (const auto& [key, value] : table) {
       const std::string name{key.str()};
       const auto inner = command.get_subcommands([&](const CLI::App* each) { return each->check_name(name); });
@@ -45,7 +47,7 @@ class TomlFile final : public CLI::Config {
         std::vector<std::string> path = parents;
         path.push_back(name);
         collect(*value.as_table(), *inner.front(), path, items);
-      } else if (std::vector<std::string> inputs = inputs_of(command, name, value); !inputs.empty()) {
+      } else if (std::vector<std::string> inputs = inputs_of(command, name, value); applies && !inputs.empty()) {
         items.push_back({parents, name, std::move(inputs)});
       }
     }
@@ -56,6 +58,8 @@ class TomlFile final : public CLI::Config {
     if (!flag || !flag->get_configurable()) {
       refuse(value.source(), fmt::format("'{}' is not a setting; each is spelt as its flag is, without the --", key));
     }
+    // A flag that takes no value is off unless it is given, and CLI11 would count this as giving it.
+    if (flag->get_expected_max() == 0 && value.value_exact<bool>() == false) return {};
     if (!value.is_array()) return {as_typed(key, value)};
     std::vector<std::string> inputs;
     for (const toml::node& element : *value.as_array()) inputs.push_back(as_typed(key, element));
