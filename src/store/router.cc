@@ -195,16 +195,6 @@ void Router::on_unavailable(const std::string& error) {
   reroute(error);
 }
 
-etcdserverpb::KV::Stub* Router::idle_kv(size_t turn) {
-  const Member& busy = members_.at(route_.value().member);
-  std::vector<etcdserverpb::KV::Stub*> idle;
-  for (const Member& member : members_) {
-    if (member.leader == 0 || member.leader != busy.leader || member.id == member.leader || &member == &busy) continue;
-    idle.push_back(member.connection->kv.get());
-  }
-  return idle.empty() ? nullptr : idle[turn % idle.size()];
-}
-
 void Router::reroute(const std::string& error) {
   const std::optional<Route> chosen = choose(std::chrono::steady_clock::now());
   if (chosen == route_) return;

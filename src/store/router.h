@@ -49,8 +49,6 @@ class Router {
   // These two need a route.
   etcdserverpb::KV::Stub& kv() { return *members_.at(route_.value().member).connection->kv; }
   etcdserverpb::Watch::Stub& watch() { return *members_.at(route_.value().member).connection->watch; }
-  // One of the other members that know the same leader, each in its `turn`; or null. It too needs a route.
-  etcdserverpb::KV::Stub* idle_kv(size_t turn);
 
   // When the first of the members' certificates expires, as far as is known. Each call may start to look again.
   std::optional<std::chrono::system_clock::time_point> certificate_expiry();

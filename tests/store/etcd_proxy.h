@@ -25,6 +25,8 @@ class EtcdProxy : etcdserverpb::KV::Service, etcdserverpb::Maintenance::Service,
   // How many of the next responses that hold events are dropped.
   std::atomic<int> to_lose = 0;
   std::atomic<bool> denies_status = false;
+  // It passes for another member than the leader, and each range that it reads lacks its first key.
+  std::atomic<bool> follows_with_a_bad_copy = false;
 
  private:
   using Context = grpc::ServerContext;
@@ -33,7 +35,9 @@ class EtcdProxy : etcdserverpb::KV::Service, etcdserverpb::Maintenance::Service,
 
   grpc::Status Range(Context* context, const etcdserverpb::RangeRequest* request,
                      etcdserverpb::RangeResponse* response) override {
-    return etcdserverpb::KV::Stub{etcd_}.Range(onward(context).get(), *request, response);
+    const grpc::Status status = etcdserverpb::KV::Stub{etcd_}.Range(onward(context).get(), *request, response);
+    if (follows_with_a_bad_copy && !response->kvs().empty()) response->mutable_kvs()->DeleteSubrange(0, 1);
+    return status;
   }
 
   grpc::Status Txn(Context* context, const etcdserverpb::TxnRequest* request,
@@ -44,7 +48,10 @@ class EtcdProxy : etcdserverpb::KV::Service, etcdserverpb::Maintenance::Service,
   grpc::Status Status(Context* context, const etcdserverpb::StatusRequest* request,
                       etcdserverpb::StatusResponse* response) override {
     if (denies_status) return {grpc::StatusCode::PERMISSION_DENIED, "etcdserver: permission denied"};
-    return etcdserverpb::Maintenance::Stub{etcd_}.Status(onward(context).get(), *request, response);
+    const grpc::Status status =
+        etcdserverpb::Maintenance::Stub{etcd_}.Status(onward(context).get(), *request, response);
+    if (follows_with_a_bad_copy) response->mutable_header()->set_member_id(response->leader() + 1);
+    return status;
   }
 
   grpc::Status Watch(

@@ -6,6 +6,7 @@
 #include "security/authority.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
+#include "tests/store/etcd_proxy.h"
 
 namespace baton::store {
 namespace {
@@ -152,6 +153,20 @@ TEST_F(EtcdStoreTest, AListingOfManyPagesIsWholeWhileWritesGoOn) {
   catch_up(replica, 1);
   catch_up(replica, client_.commit({}).revision);
   EXPECT_EQ(replica.values.size(), kKeys + 10);
+}
+
+TEST_F(EtcdStoreTest, NoPageOfAListingComesFromAFollowersBadCopy) {
+  constexpr size_t kKeys = 25'000;
+  client_.fill(kKeys);
+  const EtcdProxy leader{cluster_.connect(0)};
+  EtcdProxy follower{cluster_.connect(0)};
+  follower.follows_with_a_bad_copy = true;
+  Replica replica;
+  Client reader{{.members = {follower.address(), leader.address()}}};
+  reader.await_store();
+  reader.store.follow("vm/", replica);
+  ASSERT_TRUE(reader.run_until([&] { return replica.caught_up > 0; }));
+  EXPECT_EQ(replica.values.size(), kKeys);
 }
 
 TEST_F(EtcdStoreTest, AnErasureIsNotTakenForAValueThatLacksItsChecksum) {
