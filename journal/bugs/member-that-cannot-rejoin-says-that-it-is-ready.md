@@ -7,7 +7,7 @@ that it was ready. So the next was restarted, and the store was down. Found by a
 
 **Fix.** It does not while its own certificate is out of date, or another member refuses it.
 
-**What is left.** A member that is cut off, or whose peers alone have bad certificates, still takes them for stopped. That has no test.
+A member that was cut off made [the same mistake](cut-off-member-says-that-it-is-ready.md).
 
 **Test.** The script of this name. The case of a refusal has none.
 

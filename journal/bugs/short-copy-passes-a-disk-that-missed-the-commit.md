@@ -10,7 +10,8 @@ one leader's, so beside an uncompared copy, members of the latest term take in t
 A first version also waited for entries that write nothing, and for another joiner's old copy. `joiners-keep-each-other-from-serving` then failed now and then.
 
 **What is left.** The logs of joiners' old copies are not consulted, and disks of an earlier founding cannot be compared. So a write that only those have can still be missed.
-That takes a lost write, a power cut before the comparison and the loss of the sender's disk. It has no test.
+That takes a lost write, a power cut before the comparison and the loss of the sender's disk. `MemberRules.ACopyIsNotBorneOutByAnEarlierFoundingsDisk…` shows the second case in the rules,
+and is expected to fail. Neither has been shown on real processes.
 
 **Test.** The script; `MemberRules.ACopyIsNotBorneOutWhile…` and `MemberRules.WholeLogsAreCompared…`.
 

@@ -54,6 +54,26 @@ def test_a_member_of_a_serving_store_is_ready_only_once_it_serves(start_cluster,
         socket.create_connection((ip, int(port))).close()
 
 
+def test_a_member_that_hears_nothing_from_the_others_is_ready_only_once_it_serves(start_cluster, monkeypatch):
+    cluster = start_cluster("--store-members", "3")
+    log = cluster.dir / "store-0/log"
+    eventually(lambda: '"message":"serving"' in log.read_text(), "the member to serve")
+    cluster.kill("store-0", signal.SIGTERM)
+    cluster.run("host", "cordon", "host-0", "--reason", "a write", "--timeout", "2m")
+    earlier = len(log.read_text())
+    with contextlib.ExitStack() as started:
+        # Their etcds go on serving.
+        with contextlib.ExitStack() as silence:
+            for name in ("store-1", "store-2"):
+                os.kill(cluster.program(name)["pid"], signal.SIGSTOP)
+                silence.callback(os.kill, cluster.program(name)["pid"], signal.SIGCONT)
+            is_ready = started.enter_context(notified_start(cluster, "store-0", monkeypatch))
+            eventually(lambda: "needs this member" in log.read_text()[earlier:], "the member to miss the others")
+            assert not is_ready(within_s=0)
+        assert is_ready()
+        assert '"message":"joining"' in log.read_text()[earlier:]
+
+
 def test_the_first_member_to_start_does_not_wait_for_the_others(start_cluster, monkeypatch):
     cluster = start_cluster("--store-members", "3")
     for number in range(3):

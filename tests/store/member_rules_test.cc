@@ -1,4 +1,5 @@
 // The rules by which members found, join and stop the store.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "store/member/members.h"
@@ -39,6 +40,17 @@ const Report kJoining = report("joining", Report::JOINING);
 TEST(MemberRules, TheLogWithTheHighestTermFoundsTheStoreHoweverShort) {
   EXPECT_TRUE(should_found(waiting("c", 3, 10), {waiting("a", 2, 99), waiting("b", 3, 9)}));
   EXPECT_FALSE(should_found(waiting("a", 2, 99), {waiting("b", 3, 9), waiting("c", 3, 10)}));
+}
+
+TEST(MemberRules, TheOthersMayServeUnlessTooManyAreKnownToRunNoEtcd) {
+  EXPECT_TRUE(others_may_serve({std::nullopt, std::nullopt}, 0));
+  EXPECT_TRUE(others_may_serve({kLeaderless, kLeaderless}, 0));
+  EXPECT_TRUE(others_may_serve({kLed, waiting("c")}, 0));
+  EXPECT_TRUE(others_may_serve(Survey(4), 1));
+  EXPECT_FALSE(others_may_serve(Survey(4), 2));
+  EXPECT_FALSE(others_may_serve({std::nullopt, std::nullopt}, 1));
+  EXPECT_FALSE(others_may_serve({std::nullopt, waiting("c")}, 0));
+  EXPECT_FALSE(others_may_serve({}, 0));
 }
 
 TEST(MemberRules, OfEqualLogsExactlyOneFounds) {
@@ -430,6 +442,22 @@ TEST(MemberRules, ACopyIsNotBorneOutWhileALogHasEntriesOfItsSnapshotThatNoDiskHa
     with_no_such_write.mutable_keys()->set_next_write(next_write);
     EXPECT_FALSE(waits_beside({with_no_such_write, waiting("c")}));
   }
+}
+
+// Expected to fail: the bug is open (journal/bugs/short-copy-passes-a-disk-that-missed-the-commit.md).
+TEST(MemberRules, ACopyIsNotBorneOutByAnEarlierFoundingsDiskWithAWriteThatItHasNotTakenIn) {
+  constexpr uint64_t kTerm = kTermsPerFounding;
+  Report self = waiting("a", kTerm, 30);
+  self.set_uncompared(true);
+  const KeyDigests keys = {.by_revision = {{7, 70}, {8, 80}}, .current_through = 30, .before_log = {{kTerm, 25}}};
+  const auto waits_beside_a_disk_of = [&](uint64_t term) {
+    Report other = with_keys(waiting("b", term, 20), 8, 80);
+    other.mutable_keys()->set_newest_made_by(19);
+    other.mutable_keys()->set_next_write(20);
+    return lacks_witness(self, keys, {other, waiting("c")});
+  };
+  EXPECT_TRUE(waits_beside_a_disk_of(kTerm));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(waits_beside_a_disk_of(4)), "waits_beside_a_disk_of");
 }
 
 TEST(MemberRules, WholeLogsAreComparedOnlyInTheLatestTermAndBesideAnUncomparedCopy) {

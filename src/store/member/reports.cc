@@ -5,6 +5,7 @@
 #include <grpcpp/server_builder.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "security/grpc.h"
 #include "security/grpc_clock.h"
@@ -61,6 +62,10 @@ bool Reports::is_member(const grpc::AuthContext* other_end) {
 
 bool Reports::is_refused() const {
   return std::ranges::any_of(peers_, &Peer::refuses);
+}
+
+size_t Reports::count_stopped() const {
+  return std::ranges::count_if(peers_, &Peer::is_stopped);
 }
 
 bool Reports::is_revoked(size_t other) {
@@ -134,6 +139,7 @@ bool Reports::on_answer(Peer& peer, const grpc::Status& status, const grpc::Auth
   }
   const bool sound = is_member(other_end);
   peer.refuses = sound && status.error_code() == grpc::StatusCode::PERMISSION_DENIED;
+  peer.is_stopped = absl::StrContains(status.error_message(), std::generic_category().message(ECONNREFUSED));
   // Either end may have a new certificate by now.
   const bool refusal = peer.refuses || (!sound && !shown.empty());
   if (refusal && std::chrono::steady_clock::now() > peer.dialled_at + kRedialRefusalAfter) peer.stub.reset();

@@ -37,6 +37,8 @@ class Reports final : private Member::Service {
 
   // In the last survey, some member refused this one's certificate.
   bool is_refused() const;
+  // In the last survey, so many members' machines said that nothing listens at their ports.
+  size_t count_stopped() const;
   // The last certificate that was shown at that other member's address is revoked. Its holder gains nothing by silence.
   bool is_revoked(size_t other);
 
@@ -47,6 +49,7 @@ class Reports final : private Member::Service {
     std::unique_ptr<Member::Stub> stub;
     Time dialled_at;
     bool refuses = false;
+    bool is_stopped = false;
     // The last one that a handshake accepted, and whether a later handshake met a revoked one.
     std::string certificate;
     bool turned_down = false;

@@ -433,6 +433,11 @@ bool any_has_leader(const Survey& others) {
   return std::ranges::any_of(others, has_leader);
 }
 
+bool others_may_serve(const Survey& others, size_t stopped) {
+  const size_t may_run_etcd = others.size() - stopped - count(others, Report::WAITING);
+  return any_has_leader(others) || 2 * may_run_etcd > others.size() + 1;
+}
+
 bool should_stop(const Report& self, const Survey& others, Duration leaderless) {
   const bool all_answer = std::ranges::all_of(others, [](const auto& other) { return other.has_value(); });
   if (self.state() == Report::FOUNDING || !all_answer || any_has_leader(others)) return false;

@@ -104,6 +104,10 @@ bool is_taken_out(const std::string& address, const Survey& others);
 
 bool any_has_leader(const Survey& others);
 
+// For a waiting member: whether the others may serve without it. Of those that do not answer, `stopped` are known not
+// to run. The rest may only be out of its reach.
+bool others_may_serve(const Survey& others, size_t stopped);
+
 // For a running member, when none has had a leader for `leaderless`: whether to stop, so that the store can be founded
 // anew. Stopping is always safe, but only helps if every member can take part.
 bool should_stop(const Report& self, const Survey& others, Duration leaderless);

@@ -226,7 +226,7 @@ void Supervisor::wait() {
     joins_beside_silence_ = std::ranges::any_of(survey, [](const auto& other) { return !other; });
     return join(members_.others[*through], *survey[*through]);
   }
-  if (!any_has_leader(survey)) announce_ready_without_a_store();
+  if (!others_may_serve(survey, reports_.count_stopped())) announce_ready_without_a_store();
   complain(survey);
 }
 
