@@ -80,10 +80,23 @@ bool take_deadline(const Descriptor& timer) {
   return left > 0s && ::timerfd_settime(timer.get(), 0, &after, nullptr) == 0;
 }
 
+// A pipe whose ends only the watchdog keeps. As the first of them closes, the kernel sends the other's owner a signal.
+using Tether = std::array<Descriptor, 2>;
+
+// So the calling process's group is killed when the watchdog ends, even if no other process is left to do it.
+void tie_group_to(const Tether& tether) {
+  for (const Descriptor& end : tether) {
+    ::fcntl(end.get(), F_SETOWN, -::getpid());
+    ::fcntl(end.get(), F_SETSIG, SIGKILL);
+    ::fcntl(end.get(), F_SETFL, O_ASYNC);
+  }
+}
+
 // It leads a session, so that its `kill 0` reaches neither of its guards, and so that it has no terminal. Any process
 // that read one would be stopped, and nothing would ever continue it.
-[[noreturn]] void become_shell(char** arguments) {
+[[noreturn]] void become_shell(char** arguments, const Tether* tether) {
   ::setsid();
+  if (tether) tie_group_to(*tether);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::close(kWatchdogSocket);
   sigset_t none;
@@ -107,7 +120,8 @@ CommandEnd await_shell(pid_t shell, const Descriptor& timer, const Descriptor& s
   return {Cause::kTimeIsUp};
 }
 
-CommandEnd run_shell(char** arguments) {
+// Work that may outlast its lease holds its host until it has ended, and so needs no tether.
+CommandEnd run_shell(char** arguments, bool may_outlast_lease) {
   // Another pid namespace's /proc would name the wrong processes.
   std::error_code error;
   if (fs::read_symlink("/proc/self", error) != std::to_string(::getpid())) return {Cause::kNeverRan, ESRCH};
@@ -117,10 +131,13 @@ CommandEnd run_shell(char** arguments) {
   const Descriptor signals{::signalfd(-1, &child_ended, SFD_CLOEXEC | SFD_NONBLOCK)};
   const Descriptor timer{::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
   if (!signals || !timer || ::prctl(PR_SET_CHILD_SUBREAPER, 1) != 0) return {Cause::kNeverRan, errno};
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return {Cause::kNeverRan, errno};
+  const Tether tether{Descriptor{ends[0]}, Descriptor{ends[1]}};
   if (!take_deadline(timer)) return {Cause::kTimeIsUp};
   const pid_t shell = ::fork();
   if (shell < 0) return {Cause::kNeverRan, errno};
-  if (shell == 0) become_shell(arguments);
+  if (shell == 0) become_shell(arguments, may_outlast_lease ? nullptr : &tether);
   const CommandEnd end = await_shell(shell, timer, signals);
   ::kill(-shell, SIGKILL);
   return end;
@@ -160,7 +177,7 @@ int run_watchdog(char** arguments) {
     return 0;
   }
   ::setpgid(0, 0);
-  const CommandEnd end = watchdog < 0 ? CommandEnd{Cause::kNeverRan, errno} : run_shell(arguments);
+  const CommandEnd end = watchdog < 0 ? CommandEnd{Cause::kNeverRan, errno} : run_shell(arguments, !words.empty());
   end_descendants();
   ::send(kWatchdogSocket, &end, sizeof end, MSG_NOSIGNAL);
   if (::getppid() != backstop) tell_controllers(words);

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import select
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -86,6 +87,37 @@ def test_either_watchdog_may_be_killed_with_the_worker(work, levels_up):
     os.kill(victim, signal.SIGKILL)
     worker.kill()
     eventually(lambda: not exists(child), "the command's child to end")
+
+
+def kill_with_both_watchdogs(worker, shell):
+    victims = (worker.pid, parent_of(parent_of(shell)), parent_of(shell))
+    # From the top, so that none sees another go.
+    for victim in victims:
+        os.kill(victim, signal.SIGSTOP)
+        eventually(lambda pid=victim: "(stopped)" in Path(f"/proc/{pid}/status").read_text(), "a process to stop")
+    for victim in reversed(victims):
+        os.kill(victim, signal.SIGKILL)
+
+
+class CommandRunsOn(AssertionError):
+    pass
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="another user's worker holds its host")
+@pytest.mark.xfail(
+    reason="open bug: command-outlives-a-root-worker-and-its-watchdogs", raises=CommandRunsOn, strict=True
+)
+def test_a_process_outside_the_shells_group_does_not_outlive_both_watchdogs(cluster, work):
+    worker, shell, child = work(ESCAPES["setsid"], lease="16s")
+    with open(os.pidfd_open(child)) as exited:
+        kill_with_both_watchdogs(worker, shell)
+        try:
+            eventually(lambda: cluster.run("rollout", "next", "kernel", status=None).stdout, "the host to be given out")
+            if not select.select([exited], [], [], 0)[0]:
+                raise CommandRunsOn
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(exited.fileno(), signal.SIGKILL)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process as another user")
