@@ -10,3 +10,4 @@ The other processes that outlive their parents already ignore or block it: simul
 **Test.** The script of this name.
 
 **What is left.** A QEMU that 0.2.0 started is at risk once, as the agent that started it exits. No newer program has any part in that.
+`upgrade-kills-a-frozen-guest` shows it, and is expected to fail.

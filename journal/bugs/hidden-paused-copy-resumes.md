@@ -10,6 +10,7 @@ A claim that did not name the copy also counted as an earlier one if its epoch w
 whenever the newest claim of the record's lineage leaves it out. An operator can still adopt it.
 
 **What is left.** A process that an agent of 0.2.0 began has no first token until it moves or restarts. It is found stale if its twin's end file exists, but not if the twin ended with its agent.
+`ClaimantTest.AHiddenPausedCopyWithNoFirstToken…` shows that, and is expected to fail.
 
 **Tests.** `ClaimantTest.AHiddenPausedCopy…`, `HiddenPausedCopy.*` and `ClaimedHandover.APausedCopyResumesOnlyIf…`. No script shows it on real processes.
 

@@ -28,3 +28,4 @@ those and of its own. Where the store may have lost a run, the users come from t
 **What is left.** An agent counts every lock where it cannot see the earlier processes, or learn whose they are: from another container, with `hidepid`, after an
 agent of 0.1.0, or after a restore if the storage is down or the backup lacks the host. The lock may then be a VM's, and to ignore it could run that VM twice.
 An agent that is not root knows a former user's processes only by their names, so a stranger's lock counts while VMs of that user run.
+`local-user-keeps-a-containers-agent-out` shows the case of a container, and is expected to fail.

@@ -13,4 +13,4 @@
 
 **Fix.** All means end at the present. A host may inherit the rates of those that finish before it, and one that shares an uplink is allowed a tenth over its best. We also tried taking off the bytes sent since each report: it gained little, and made other estimates a quarter too short. **About one seed in thirty still fails.**
 
-**Test.** Those four of `SharedNetwork`, with their seeds unchanged.
+**Test.** Those four of `SharedNetwork`, with their seeds unchanged. `TheTimeLeftHoldsBehindANarrowUplinkOnEverySeed` looks for a seed that is left, and is expected to fail.

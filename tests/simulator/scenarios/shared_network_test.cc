@@ -1,6 +1,7 @@
 // Drains beside tenants' flows and under operators' caps, and what the API says of them.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control/bandwidth/allocator.h"
 #include "tests/simulator/scenarios/stage.h"
@@ -209,6 +210,21 @@ TEST_F(SharedNetwork, AnUplinkThatIsDeclaredIsNamedWithoutDoubt) {
   ask(&Api::set_rack_bandwidth, "racks: 'rack-0' bandwidth { capacity_bytes_per_s: 25000000 }");
   drain();
   expect_forecast({Bottleneck::RACK_UPLINK, "rack-0", kLink});
+}
+
+// Expected to fail on about one seed in thirty (journal/bugs/time-left-holds-only-on-some-seeds.md).
+TEST_F(SharedNetwork, TheTimeLeftHoldsBehindANarrowUplinkOnEverySeed) {
+  if (BATON_SANITIZED) GTEST_SKIP() << "so many drains would take minutes";
+  Scenario scenario = uneven_rack();
+  scenario.fleet.uplink = kLink;
+  testing::TestPartResultArray misses;
+  for (uint64_t seed = 2; seed <= 300 && misses.size() == 0; ++seed) {
+    boot(scenario, seed);
+    drain();
+    const testing::ScopedFakeTestPartResultReporter collect{&misses};
+    expect_times_left_to_hold();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misses.size(), 0), "misses");
 }
 
 TEST_F(SharedNetwork, AHostWithFewVmsAndASlowLinkIsTheBottleneck) {
