@@ -119,6 +119,7 @@ void Claimant::start_over() {
   read_afresh_ = false;
   stale_ = false;
   ends_read_.clear();
+  earlier_.reset();
   if (!calling_) slow_at_ = kNever;
   retry_ = {};
   obstacle_.Clear();
@@ -157,27 +158,34 @@ bool Claimant::is_cut_off(Time now, Duration at_least) const {
 }
 
 const Holder* Claimant::powered_off() const {
-  for (const Holder& holder : newest_.holders()) {
+  for (const Holder& holder : inquired_claim().holders()) {
     if (ends_read_.at(holder.token()).powered_off()) return &holder;
   }
   return nullptr;
 }
 
 const Holder* Claimant::last_to_run() const {
-  if (newest_.holders().empty()) return nullptr;
-  const Holder& first = newest_.holders(0);
+  if (inquired_claim().holders().empty()) return nullptr;
+  const Holder& first = inquired_claim().holders(0);
   return first.arrived_by() == 0 && ends_read_.at(first.token()).never_ran() ? nullptr : &first;
 }
 
+// 0 if the inquiry has found its claim, or there is none left to read.
+uint64_t Claimant::number_to_read_back() const {
+  const auto& holders = inquired_claim().holders();
+  if (sought_vm_id_ == 0 || holders.empty() || holders.at(0).vm_id() == sought_vm_id_) return 0;
+  return (earlier_ ? earlier_->number : number_) - 1;
+}
+
 const Holder* Claimant::with_unread_end() const {
-  for (const Holder& holder : newest_.holders()) {
+  for (const Holder& holder : inquired_claim().holders()) {
     if (!ends_read_.contains(holder.token())) return &holder;
   }
   return nullptr;
 }
 
 bool Claimant::is_met() const {
-  if (need_ == Need::kInquire) return current_ && !with_unread_end();
+  if (need_ == Need::kInquire) return current_ && number_to_read_back() == 0 && !with_unread_end();
   if (!process_ || need_ == Need::kNothing) return true;
   if (checking_ && !current_) return false;
   if (need_ == Need::kReceive) return announced_;
@@ -201,6 +209,10 @@ bool Claimant::may_be_twin(const Holder& holder) const {
 bool Claimant::has_ended(const Holder& holder) const {
   return writes_no_claims(holder) || registry_.answers_for(vm_, holder) ||
          std::ranges::count(ended_, holder.token()) > 0;
+}
+
+void Claimant::look_back_for(uint64_t vm_id) {
+  if (std::exchange(sought_vm_id_, vm_id) != vm_id && need_ == Need::kInquire) start_over();
 }
 
 void Claimant::keep_checking(bool on) {
@@ -248,7 +260,12 @@ void Claimant::take_step() {
   if (unconfirmed_) return write_claim();
   if (!ends_to_write_.empty()) return write_end();
   if (!current_) return read_newest();
-  need_ == Need::kInquire ? read_end(*with_unread_end()) : try_to_claim();
+  need_ == Need::kInquire ? inquire() : try_to_claim();
+}
+
+void Claimant::inquire() {
+  const uint64_t number = number_to_read_back();
+  number == 0 ? read_end(*with_unread_end()) : read_earlier(number);
 }
 
 void Claimant::read_newest() {
@@ -271,6 +288,18 @@ void Claimant::on_newest(const Result& result) {
   newest_ = std::move(claim);
   current_ = read_afresh_ = true;
   read_at_ = kNever;
+}
+
+// One that is missing or damaged ends the search, which has then found nothing.
+void Claimant::read_earlier(uint64_t number) {
+  const auto on_claim = [this, asked = question_, number](const Result& result) {
+    if (asked != question_) return;
+    if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
+    slow_at_ = kNever;
+    earlier_ = {.number = number, .claim = {}};
+    if (!from_text(result.content, earlier_->claim)) earlier_->claim.Clear();
+  };
+  registry_.storage().read(numbered(claims_folder(vm_), number), then(on_claim));
 }
 
 // A source whose destination has claimed alone finds nothing to write.

@@ -22,7 +22,7 @@ class Claimant {
  public:
   enum class Need {
     kNothing,
-    // With no process: to have read the newest claim, and how its processes ended.
+    // With no process: to have read the newest claim, and how its processes ended. But see `look_back_for`.
     kInquire,
     // To have seen that the storage answers, before it tells a source to name this process.
     kReceive,
@@ -51,6 +51,8 @@ class Claimant {
   void on_process_ended();
   // Other hosts' ends that the record carries. Each stays true whatever the store loses, since no token is used twice.
   void set_reported_ends(const google::protobuf::RepeatedPtrField<cluster::Leftover>& leftovers);
+  // Unless this is 0, an inquiry is about the newest claim on that VM, even if others have had its name since.
+  void look_back_for(uint64_t vm_id);
   // While this is on, no need is met unless the storage has answered since, and within the last second or so.
   void keep_checking(bool on);
   // Works toward `need`. Call after any event, and at the time that it returns. `successor` is the process that the VM
@@ -75,9 +77,9 @@ class Claimant {
   // The process has been refused, and the newest claim is neither for this copy nor for one that it descends from.
   bool is_overtaken() const;
   bool has_inquired() const { return need_ == Need::kInquire && is_met(); }
-  // Once it has: the process of the newest claim whose guest switched itself off, or null.
+  // Once it has: the process of that claim whose guest switched itself off, or null.
   const claims::Holder* powered_off() const;
-  // Likewise, the newest claim's only process or its source, unless that failed to start.
+  // Likewise, that claim's only process or its source, unless that failed to start.
   const claims::Holder* last_to_run() const;
   // Of a claim or an end that the storage is still to be told.
   bool has_calls_left() const { return unconfirmed_ || !exited_.empty() || !ends_to_write_.empty(); }
@@ -102,6 +104,11 @@ class Claimant {
     uint64_t length = 0;
   };
 
+  struct EarlierClaim {
+    uint64_t number = 0;
+    claims::Claim claim;
+  };
+
   bool is_met() const;
   bool resumes() const { return need_ == Need::kResume || need_ == Need::kResumeIfNeverRun; }
   bool awaits_registry() const { return dropped_ && !registry_.is_up_to_date(); }
@@ -109,6 +116,8 @@ class Claimant {
   bool is_process(const claims::Holder& holder) const { return stands_for(holder, *process_, adopted_); }
   bool stands_for(const claims::Holder& holder, const claims::Holder& process, bool adopted) const;
   bool may_be_twin(const claims::Holder& holder) const;
+  const claims::Claim& inquired_claim() const { return earlier_ ? earlier_->claim : newest_; }
+  uint64_t number_to_read_back() const;
   const claims::Holder* with_unread_end() const;
   bool has_ended(const claims::Holder& holder) const;
   void start_over();
@@ -117,6 +126,8 @@ class Claimant {
   void on_newest(const Result& result);
   void list_own_ends();
   void write_end();
+  void inquire();
+  void read_earlier(uint64_t number);
   void read_end(const claims::Holder& holder);
   void read_mark();
   void try_to_claim();
@@ -164,6 +175,9 @@ class Claimant {
   std::map<std::string, claims::End> reported_ends_;
   // By token, as read for the present question. One that is absent says as little as one that is empty.
   std::map<uint64_t, claims::End> ends_read_;
+  uint64_t sought_vm_id_ = 0;
+  // How far the present inquiry has read back for that VM. No claim of this host's rests on it.
+  std::optional<EarlierClaim> earlier_;
 
   bool calling_ = false;
   Time slow_at_ = kNever;

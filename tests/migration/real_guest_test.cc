@@ -241,6 +241,42 @@ TEST(RecoveredGuest, BootsUnlessTheLastThingThatHappenedWasAStop) {
   EXPECT_FALSE(boots("", "lineages: 8 epoch: 4 stopped: true"));
 }
 
+// It had claim 1, and another VM of its name has had the next two.
+class GuestWhoseNameWasReused : public testing::Test {
+ protected:
+  void SetUp() override {
+    host.files()["vms/vm/1"] = "holders { host: 'a' token: 6 vm_id: 1 epoch: 5 }";
+    host.files()["vms/vm/2"] = "holders { host: 'a' token: 7 vm_id: 2 epoch: 20 }";
+    host.files()["vms/vm/3"] = "holders { host: 'a' token: 8 vm_id: 2 epoch: 22 }";
+  }
+  Transcript is_recovered(const std::string& backed_up = "") {
+    return host.record_is("id: 1 owner: 'a' epoch: 4 lineage: 9 backed_up { lineages: 0 epoch: 4 " + backed_up + " }");
+  }
+
+  GuestsHost host{"a"};
+};
+
+TEST_F(GuestWhoseNameWasReused, StaysOffIfItWasStopped) {
+  host.files()["vms/vm/ended-a-6"] = "powered_off: true";
+  EXPECT_THAT(is_recovered(), ElementsAre("store POWERED_OFF"));
+}
+
+TEST_F(GuestWhoseNameWasReused, BootsIfItWasStartedThoughTheOtherWasStopped) {
+  host.files()["vms/vm/ended-a-8"] = "powered_off: true";
+  EXPECT_THAT(is_recovered("stopped: true"), ElementsAre("store RECOVER"));
+}
+
+TEST_F(GuestWhoseNameWasReused, IsAsInTheBackupIfItHasNoClaim) {
+  host.files()["vms/vm/1"] = host.files()["vms/vm/2"];
+  host.files()["vms/vm/ended-a-7"] = "powered_off: true";
+  EXPECT_THAT(is_recovered(), ElementsAre("store RECOVER"));
+}
+
+TEST_F(GuestWhoseNameWasReused, IsAsInTheBackupIfAClaimInBetweenIsDamaged) {
+  host.files()["vms/vm/2"] = "hold";
+  EXPECT_THAT(is_recovered("stopped: true"), ElementsAre("store POWERED_OFF"));
+}
+
 TEST(SwitchedOffGuest, BootsAgainOnlyIfItWasStartedSince) {
   const auto on_record = [](const std::string& fields) {
     GuestsHost host{"a"};

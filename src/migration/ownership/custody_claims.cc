@@ -8,9 +8,20 @@ namespace baton::migration {
 
 using Need = storage::Claimant::Need;
 
+namespace {
+
+// `vm recover` leaves a real guest's at 0, until it is stopped or started.
+bool is_as_recovered(const cluster::VmRecord& record) {
+  return record.first_epoch() == 0;
+}
+
+}  // namespace
+
 Time Custody::advance_claim(Time now, Actions& actions) {
   claim_.keep_checking(needs_storage_soon());
   claim_.set_reported_ends(record().leftovers());
+  // Only a record from a backup can be older than another VM's claim on its name.
+  claim_.look_back_for(is_as_recovered(record()) ? record().id() : 0);
   const Need need = claim_needed();
   const bool has_successor = need == Need::kShare || need == Need::kResume || need == Need::kResumeIfNeverRun;
   const bool had_calls_left = claim_.has_calls_left();
@@ -103,8 +114,7 @@ void Custody::recognize(const vm::Standing& standing) {
 // On whichever host it last ran. A stop or a start that the record knows of has raised `first_epoch`.
 bool Custody::has_unrecorded_stop() const {
   const cluster::BackedUpGuest& backup = record().backed_up();
-  // `vm recover` leaves this at 0, until the guest is stopped or started.
-  const bool is_recovered = record().first_epoch() == 0;
+  const bool is_recovered = is_as_recovered(record());
   const auto is_comparable = [&](const claims::Holder& process) {
     return std::ranges::count(backup.lineages(), process.lineage()) > 0;
   };
