@@ -9,7 +9,11 @@ and could not be removed. An independent test of 0.2.0 saw it once.
 since an independent test showed that a name which comes back is up before it has listed (`rename-back-gives-a-name-twice`).
 This also mends the lists that 0.2.0 left.
 
-**Open.** A machine that rebooted between the two names still needs a fence of the middle one (`rebooted-middle-name-keeps-a-phantom-copy`). `Machines::latest_name_of` finds that name
-itself by its locks, and never tries the network card. No fix was tried.
+That missed a machine which rebooted between the two names (`rebooted-middle-name-keeps-a-phantom-copy`): the search found the middle name itself by its locks, and
+never tried the network card. `Machines::present_name_of` goes on until it finds a name that is up. A clone that is mistaken for the machine can only empty the list until its host
+attaches again, and claims still keep its VMs from starting elsewhere.
 
-**Tests.** `undone-rename-leaves-phantom-copies`, and `test_a_mistyped_name_keeps_no_copy_once_it_is_corrected`, in `tests/incidents/test_hosts_are_retired_and_renamed.py`.
+**What is left.** A VM that died in that reboot can now be recovered, but its claim waits for a fence of the name that it last ran under, as after any rename across a reboot.
+Its note gives the command. Under two names, only a network card would say that the claim's machine has rebooted, and a clone would then run the VM twice.
+
+**Tests.** `undone-rename-leaves-phantom-copies`, the scripts above, and `test_a_mistyped_name_keeps_no_copy_once_it_is_corrected`, in `tests/incidents/test_hosts_are_retired_and_renamed.py`.

@@ -73,19 +73,33 @@ const Host* Machines::later_name_of(const Host& host) const {
   return found;
 }
 
+std::optional<const Host*> Machines::latest_with(size_t mark, const cluster::Machine& machine) const {
+  const Host* latest = nullptr;
+  for (const Host* host : hosts_with(mark)) {
+    const cluster::Machine& known = host->record.machine();
+    if (can_be_told_apart(machine, known)) continue;
+    if (latest && can_be_told_apart(latest->record.machine(), known)) return nullptr;
+    const auto heard = [](const Host* each) { return std::pair{each->up(), each->record.reachability_changed_at()}; };
+    if (!latest || heard(host) > heard(latest)) latest = host;
+  }
+  return latest ? std::optional{latest} : std::nullopt;
+}
+
 const Host* Machines::latest_name_of(const cluster::Machine& machine) const {
   const Marks marks = marks_of(machine);
   // Not by its UUID, which a new machine may share with an old one.
   for (const size_t mark : {marks.locks, marks.first_card}) {
-    const Host* latest = nullptr;
-    for (const Host* host : hosts_with(mark)) {
-      const cluster::Machine& known = host->record.machine();
-      if (can_be_told_apart(machine, known)) continue;
-      if (latest && can_be_told_apart(latest->record.machine(), known)) return nullptr;
-      const auto heard = [](const Host* each) { return std::pair{each->up(), each->record.reachability_changed_at()}; };
-      if (!latest || heard(host) > heard(latest)) latest = host;
-    }
-    if (latest) return latest;
+    if (const auto latest = latest_with(mark, machine)) return *latest;
+  }
+  return nullptr;
+}
+
+// Its locks always find the host itself, so they do not end the search.
+const Host* Machines::present_name_of(const Host& host) const {
+  const Marks marks = marks_of(host.record.machine());
+  for (const size_t mark : {marks.locks, marks.first_card}) {
+    const Host* latest = latest_with(mark, host.record.machine()).value_or(nullptr);
+    if (latest && latest->up()) return latest;
   }
   return nullptr;
 }
