@@ -1,9 +1,15 @@
-# A restarted controller does not know what a VM started from (open)
+# A restarted controller did not know what a VM started from
 
-**How it shows.** `started_from` is empty at a controller that has restarted, until the VM next starts or moves, or its host attaches anew. Found by reading the code.
+**How it showed.** `started_from` was empty at a controller that had restarted, until the VM next started or moved, or its host attached anew. Found by reading the code.
 
-**Cause.** A host says it once, and controllers keep it only in memory. `trouble` is sent in the same way, but again with each failed start.
+**Cause.** A host said it in one heartbeat, and controllers kept it only in memory.
 
-**No fix was built.** Repeating it for every VM would add to all controllers' gossip. Putting it in the record would not, but changes a stored format.
+**Fix.** The writes that report a start, an arrival or the end of an attempt carry it, and the record keeps it with its epoch. A controller that missed the heartbeat answers from there.
+Repeating it in heartbeats would have added to all controllers' gossip.
 
-**Test.** `tests/incidents/test_news_of_a_start.py`, which is expected to fail.
+**What is left.** A copy that is adopted after a restore is reported by none of those writes, and an agent of 0.2.0 leaves the field out. Such a VM is as before,
+until it next starts or moves, or its agent restarts at this version.
+
+**Test.** `tests/incidents/test_news_of_a_start.py`, and `RecordTest.OnlyTheHostThatRunsTheVmSaysWhatItStartedFrom`.
+
+**Cost.** Two more fields in a VM's record, about 20 bytes, and no more writes. Earlier versions ignore them.

@@ -23,12 +23,13 @@ constexpr char kKept[] = R"(
 // These are about one process, attempt or host, and may be about another than the present one.
 constexpr char kDropped[] = R"(
   attempt { number: 3 } leftovers { host: 'b' } fallback: 'c' start_failures { host: 'a' } missing_in: 1 chosen_host: 'a'
-  newly_placed: true doubted_after: 1 power: OFF restart_epoch: 5 restart_elsewhere: true restart_host: 'd')";
+  newly_placed: true doubted_after: 1 power: OFF restart_epoch: 5 restart_elsewhere: true restart_host: 'd'
+  started_from: 'boot')";
 // These then come from the copy, its host or the store's present position.
 constexpr char kReplaced[] = R"(
   owner: 'a' epoch: 9 first_epoch: 8 epoch_run: 1 running_run: 1 last_attempt: 3 ending { never_granted: true }
   generation: 1 timeline: 1 lineage: 1 adopted { host: 'a' } journal: 1 earlier_journals: 0 forebears { epoch: 1 }
-  backed_up { epoch: 1 })";
+  backed_up { epoch: 1 } started_epoch: 9)";
 
 VmRecord following_a_copy(VmRecord record) {
   make_current(record, parse<cluster::StorePosition>("generation: 2 timeline: 2"), /*lineage=*/2);

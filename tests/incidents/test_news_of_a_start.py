@@ -3,15 +3,9 @@
 import json
 import time
 
-import pytest
 from support.cluster import SMALL, baton, eventually
 
 
-class NewsIsMissed(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="open bug: a host says it only once", raises=NewsIsMissed, strict=True)
 def test_a_controller_that_restarts_says_what_a_vm_started_from(start_cluster):
     cluster = start_cluster("--hosts", "1", "--controller-count", "2")
 
@@ -27,5 +21,4 @@ def test_a_controller_that_restarts_says_what_a_vm_started_from(start_cluster):
         cluster.restart(controller)
         eventually(lambda: started_from(controller) is not None, "the controller's answer")
         time.sleep(10)
-        if started_from(controller) == "":
-            raise NewsIsMissed
+        assert started_from(controller) != ""

@@ -36,6 +36,23 @@ TEST_F(RecordTest, AClaimMovesTheVmAndLeavesTheSourceToCleanUp) {
   EXPECT_FALSE(names_host(record, HostName{"a"}));
 }
 
+TEST_F(RecordTest, OnlyTheHostThatRunsTheVmSaysWhatItStartedFrom) {
+  change("a", "kind: ARM attempt: 3");
+  change("b", "kind: CLAIM attempt: 3 started_from: 'migration'");
+  EXPECT_TRUE(change("a", "kind: RELEASE attempt: 3 epoch: 6 started_from: 'boot'"));
+  EXPECT_EQ(record.started_epoch(), 6);
+  EXPECT_EQ(record.started_from(), "migration");
+
+  open_attempt(record, parse<cluster::Attempt>("destination: 'a'"));
+  change("a", "kind: REFUSE attempt: 4");
+  const cluster::VmRecord refused = record;
+  EXPECT_TRUE(change("b", "kind: RELEASE attempt: 4 epoch: 5 started_from: 'resume'"));
+  EXPECT_EQ(record.started_from(), "migration");
+  record = refused;
+  EXPECT_TRUE(change("b", "kind: RELEASE attempt: 4 epoch: 6 started_from: 'resume'"));
+  EXPECT_EQ(record.started_from(), "resume");
+}
+
 TEST_F(RecordTest, TheDestinationsPauseCountsOnlyIfTheSourceLeavesWithoutATrueOne) {
   change("a", "kind: ARM attempt: 3");
   change("b", "kind: CLAIM attempt: 3 ending { destination_pause_us: 700 longest_possible_pause_us: 300700 }");

@@ -34,6 +34,9 @@ absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name, con
   view.set_etag(etag_of(*vm, parts.context, meanwhile));
   const Reports::OfVm& report = parts.reports.of_vm(name);
   if (report.epoch >= vm->record.epoch()) view.set_started_from(report.started_from);
+  // A host says it in only one heartbeat, which this controller may have missed.
+  if (view.started_from().empty() && vm->record.started_epoch() == vm->record.epoch())
+    view.set_started_from(vm->record.started_from());
   return view;
 }
 

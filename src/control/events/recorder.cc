@@ -109,7 +109,9 @@ class Changes {
     const About about{before.owner(), name};
     if (after.epoch() == before.epoch() && before.running_run() == 0) {
       const bool has_run_before = after.epoch() > after.first_epoch() + 1;
-      if (after.running_run() != 0 && has_run_before) add(Event::VM_RESTARTED, false, about, "it runs again");
+      // A process that was only paused is reported as stopped, and then as started again.
+      const bool is_new = before.started_epoch() != before.epoch();
+      if (after.running_run() != 0 && has_run_before && is_new) add(Event::VM_RESTARTED, false, about, "it runs again");
     } else if (after.owner() != before.owner()) {
       // If it did so while it had no agent, only the shared storage knows, and its next host will read that.
       const char* unless = hypervisor::is_real_guest(after.spec()) ? ", unless it had powered itself off" : "";

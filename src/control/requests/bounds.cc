@@ -41,6 +41,7 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         {"baton.cluster.HostHeartbeat.VmReport.warning", kExplanation},
         // A VM's record keeps the latest.
         {"baton.cluster.Change.reason", {.bytes = 400, .truncate = true}},
+        {"baton.cluster.Change.started_from", {.bytes = 32, .truncate = true}},
         // The largest snapshot of a VM with 256 devices. host_writes.cc allows a smaller VM less.
         {"baton.journal.Entry.content", {.bytes = 272 << 10}},
         // A controller's certificate, which an operator may have had issued with a long key.

@@ -299,6 +299,10 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
     change.set_epoch(record().epoch());
   if (kind == Change::STOPPED && powered_off_ && record_describes(*powered_off_))
     change.set_guest_powered_off(powered_off_->epoch() == record().epoch());
+  if (kind == Change::STARTED || kind == Change::CLAIM || (kind == Change::RELEASE && owns())) {
+    change.set_epoch(standing_.epoch());
+    change.set_started_from(standing_.from());
+  }
   if (kind == Change::CLAIM) journal_.on_claim(change);
   if (kind == Change::CLAIM && destination_) {
     change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));

@@ -129,9 +129,7 @@ Custody::Wish Custody::report_start() const {
   if (!owns() || standing_.gave_up_to() != 0) return std::nullopt;
   if (standing_.suspended()) return record().running_run() == 0 ? std::nullopt : Wish{change(Change::STOPPED, 0)};
   if (host_.run.is(record().running_run())) return std::nullopt;
-  Change report = change(Change::STARTED, 0);
-  report.set_epoch(standing_.epoch());
-  return report;
+  return change(Change::STARTED, 0);
 }
 
 Custody::Wish Custody::receive(Actions& actions) {

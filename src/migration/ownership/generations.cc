@@ -47,6 +47,8 @@ void make_current(cluster::VmRecord& record, const cluster::StorePosition& prese
   record.clear_doubted_after();
   record.clear_missing_in();
   record.clear_chosen_host();
+  record.clear_started_epoch();
+  record.clear_started_from();
   record.clear_epoch_run();
   record.clear_running_run();
 }
@@ -123,6 +125,7 @@ void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, con
   record.set_owner(host);
   record.set_epoch(copy.epoch());
   record.set_epoch_run(run);
+  record.set_started_epoch(copy.epoch());
   record.set_running_run(copy.given_up() ? 0 : run);
   record.set_first_epoch(std::min(record.first_epoch(), copy.epoch() - 1));
   record.set_last_attempt(std::max(record.last_attempt(), copy.newest_attempt()));

@@ -89,8 +89,10 @@ void raise_epoch(VmRecord& record, const HostName& owner, RunNumber run) {
   withdraw_restart(record);
 }
 
-void note_running(VmRecord& record, RunNumber run) {
+void note_running(VmRecord& record, RunNumber run, const Change& change) {
   record.set_running_run(run.value);
+  record.set_started_epoch(record.epoch());
+  record.set_started_from(change.started_from());
   record.clear_start_failures();
 }
 
@@ -121,7 +123,7 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
       if (!destination || record.attempt().state() == Attempt::OPEN) return false;
       end_attempt(record, with_pause_of(change.ending()));
       raise_epoch(record, host, run);
-      note_running(record, run);
+      note_running(record, run, change);
       return true;
     default:
       return false;
@@ -143,6 +145,9 @@ bool release(VmRecord& record, const HostName& host, const Change& change) {
   if (latest && host.is(record.ending().source()) && change.ending().has_tally()) {
     *record.mutable_ending()->mutable_tally() = change.ending().tally();
   }
+  // The attempt may have paused the VM and resumed it.
+  if (host.is(record.owner()) && change.epoch() == record.started_epoch() && !change.started_from().empty())
+    record.set_started_from(change.started_from());
   fall_back_on_destinations_pause(record);
   return true;
 }
@@ -160,7 +165,7 @@ bool recover(VmRecord& record, const HostName& host, RunNumber run, const Change
 bool started(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
   if (!host.is(record.owner()) || record.epoch() != change.epoch() || record.epoch_run() == 0) return false;
   if (run.is(record.running_run())) return false;
-  note_running(record, run);
+  note_running(record, run, change);
   // This outlasts a report that the VM has stopped.
   if (host.is(record.adopted().host())) record.mutable_adopted()->set_run(record.running_run());
   return true;

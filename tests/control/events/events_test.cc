@@ -50,6 +50,19 @@ TEST_F(EventsTest, AVmThatMayOnlyBePausedHasCrashedOnceItsProcessIsReplaced) {
   EXPECT_EQ(crashes(), 1);
 }
 
+TEST_F(EventsTest, OnlyANewProcessIsARestart) {
+  const auto restarts = [this] { return call(&Api::list_events, "filter { kinds: VM_RESTARTED }")->events_size(); };
+  report(cluster::Change::RECOVER);
+  report(cluster::Change::STARTED);
+  EXPECT_EQ(restarts(), 1);
+  report(cluster::Change::STOPPED);
+  report(cluster::Change::STARTED);
+  EXPECT_EQ(restarts(), 1);
+  report(cluster::Change::RECOVER);
+  report(cluster::Change::STARTED);
+  EXPECT_EQ(restarts(), 2);
+}
+
 TEST_F(EventsTest, AReadFromTheBeginningIsRefusedOnlyIfEventsAreErasedAheadOfIt) {
   const auto all = call(&Api::list_events, "").value().events();
   ASSERT_GE(all.size(), 3);
