@@ -24,3 +24,6 @@ so no rule at the start can tell. Only the third option would, and a running VM 
 `most-voters-miss-a-migration` required its VM to start by itself without a confirmed write. It now accepts that loss with `vm recover` first.
 
 **Cost.** One small write at a time from each host whose simulated guests write, and one more read at each start.
+
+**A test that passed by chance.** On a busy machine `unseen-rollback-loses-an-unmarked-write` did not show its loss, 12 times of 12. The journal grew by itself, as it does at a checkpoint,
+after the store's disk was copied and before the storage turned read-only. That entry's mark then showed the rollback. The storage is now read-only from before the copy, and the loss showed 9 times of 9 under the same load.

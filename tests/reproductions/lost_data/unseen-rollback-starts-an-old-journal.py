@@ -23,11 +23,12 @@ def main():
         shutil.copytree(c.dir + "/host-0/data", c.top + "/old-host")
         c.start("host-0")
         assert wait(lambda: c.serves("db", 1, 111), 30)
-        c.copy_store_disk("old")
         marks = lambda: [open(path).read() for path in glob.glob(c.dir + "/storage/vms/db/journal-*")]
-        before = wait(marks, 10) or []
         folder = c.dir + "/storage/vms/db"
+        # From before the copy, or the mark of a checkpoint could show the rollback.
         with mounted(folder, "--bind", "-o", "ro", folder) if STORAGE_IS_AWAY else contextlib.nullcontext():
+            c.copy_store_disk("old")
+            before = wait(marks, 10) or []
             c.run("vm", "write", "db", 1, 222)
             wait(lambda: marks() != before, 10)
             c.power_off("host-0")
