@@ -243,15 +243,20 @@ std::vector<Rate> BandwidthAllocator::grant_reservations(const std::vector<Sende
 BandwidthAllocator::DrainPart BandwidthAllocator::drain_part(const Host& host) const {
   const DrainPart* given = find(drain_parts_, host.name);
   DrainPart part = given ? *given : DrainPart{};
+  bool is_capped = false;
   for (const Drain* drain : drains_served_by(host, context_.fleet)) {
-    // The planner goes back to equal parts once it has not been heard for a second.
-    const bool is_recent = given && given->lapses_at - kWeightLasts > context_.now() - kPartIsTrustedFor;
-    if (is_recent && given->as_of >= drain->revision) continue;
     const Rate whole = payload_of(Fleet::drain_cap(*drain));
     if (!whole.known()) continue;
+    is_capped = true;
+    // The planner goes back to equal parts once it has not been heard for a second.
+    const bool is_recent = given && given->lapses_at - kWeightLasts > context_.now() - kPartIsTrustedFor;
+    // It gives no part of a drain that has nothing for the host to send, though another drain may have.
+    if (is_recent && given->as_of >= drain->revision && given->cap.known() && given->cap <= whole) continue;
     const size_t hosts = drain->hosts.size() + hosts_making_room_for(*drain);
     part.cap = lower(part.cap, {whole.bytes_per_s / static_cast<double>(hosts)});
   }
+  // Nothing withdraws a part, so it ends with the cap that it was of.
+  if (!is_capped && part.as_of <= context_.fleet.caught_up()) part.cap = {};
   return part;
 }
 
