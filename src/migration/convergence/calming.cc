@@ -66,6 +66,12 @@ void Calming::watch(const Situation& situation, bool in_gap, bool rest_is_sent, 
   }
 }
 
+void Calming::on_ceiling_raised(const Situation& situation) {
+  if (stage_ != Stage::kThrottling && stage_ != Stage::kUseless) return;
+  stage_ = Stage::kThrottling;
+  lately_.restart(situation.now, situation.devices);
+}
+
 bool Calming::promising() const {
   return lately_.ready_fraction() >= kAmpleReadyFraction;
 }

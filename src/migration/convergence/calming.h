@@ -25,6 +25,9 @@ class Calming {
     needs_a_long_look_ = true;
   }
 
+  // The throttle is judged afresh.
+  void on_ceiling_raised(const Situation& situation);
+
   bool useless() const { return stage_ == Stage::kUseless; }
   // At the guest's present speed the regrowths would leave gaps, but for older batches. Nothing more is called for.
   bool promising() const;

@@ -59,6 +59,7 @@ bool may_just_make_it(const Situation& situation) {
 }  // namespace
 
 bool Convergence::advance(const Situation& situation, bool armed, bool may_pause, Demand& demand, Actions& actions) {
+  follow_limits(situation);
   if (armed) awaits_arming_since_.reset();
   if (awaits_arming()) {
     stand_by(*awaits_arming_since_, situation, demand, actions);
@@ -114,6 +115,14 @@ bool Convergence::advance(const Situation& situation, bool armed, bool may_pause
   demand.watches_destination = throttle_ > 0;
   demand.lead = situation.devices.lead(situation.now);
   return ready;
+}
+
+// An operator may allow more while the attempt runs. A throttle that was of no use then deserves another try.
+void Convergence::follow_limits(const Situation& situation) {
+  const Limits before = std::exchange(last_limits_, situation.limits);
+  const bool ceiling_rose = situation.limits.max_throttle_percent > before.max_throttle_percent;
+  if (ceiling_rose) calming_.on_ceiling_raised(situation);
+  if (ceiling_rose || situation.limits.pause_budget > before.pause_budget) rounds_.on_limits_raised();
 }
 
 // To lift a throttle undoes what it has gained. So one that could not be repeated stays on, in case the wait is short.

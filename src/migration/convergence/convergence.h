@@ -43,6 +43,7 @@ class Convergence {
   Duration guest_lost() const { return guest_lost_; }
 
  private:
+  void follow_limits(const Situation& situation);
   bool waits_for_destination(const Situation& situation) const;
   void idle(const Situation& situation, Actions& actions);
   void start_over_after_silence();
@@ -62,6 +63,7 @@ class Convergence {
   Calming calming_;
   Gaps gaps_;
   StallDetector detector_;
+  Limits last_limits_;
   bool first_round_out_ = false;
   bool livelock_is_likely_ = false;
   Time link_idle_since_{};

@@ -19,6 +19,12 @@ class Rounds {
   // The devices were all loaded, and regrew before the pause. The next such gap is not to be spent on a shorter pause.
   void on_gap_missed() { gaps_are_short_ = true; }
 
+  // What throttling failed to do under the old limits says nothing of the new ones.
+  void on_limits_raised() {
+    rounds_at_ceiling_ = 0;
+    throttling_failed_ = false;
+  }
+
   // The guest outwrites an ordinary share, so there are no more rounds without a reservation.
   bool wants_reservation(const Situation& situation) const;
   // True once, after a round has failed even so: somebody else may have had a reservation too.

@@ -151,5 +151,37 @@ TEST(Throttle, ASilenceLateInItCostsOnlyTime) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(interrupted.state(), v1::Migration::COMPLETED), "interrupted");
 }
 
+// The operator allows more once the first ceiling has been tried and given up.
+void expect_to_move_once_raised(const char* spec, uint32_t first_ceiling, const char* raised) {
+  Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
+  scenario.fleet.hosts.resize(2, {.link = Rate{12.5e6}});
+  scenario.settings = parse<v1::Settings>("deadline_ms: 50000 max_guest_loss_ms: 40000");
+  scenario.settings.set_max_throttle_percent(first_ceiling);
+  scenario.add_vm(host_name(0), {}).spec = parse<v1::VmSpec>(spec);
+  Stage stage(scenario, /*seed=*/1);
+  World& world = stage.world;
+  stage.people.migrate(vm_name(0), host_name(1));
+  const auto throttle = [&] { return world.hosts[0].vms().find(vm_name(0))->throttle_percent(); };
+  ASSERT_TRUE(world.run_until([&] { return throttle() > 0; }, 30s));
+  ASSERT_TRUE(world.run_until([&] { return throttle() == 0; }, 30s));
+  v1::UpdateMigrationRequest request;
+  request.set_name(world.records.migrations.begin()->first);
+  *request.mutable_settings() = parse<v1::Settings>(raised);
+  Client client(world, "retuner");
+  client.change(&control::Api::update_migration, request);
+  stage.run_until_migrations_finish(60s);
+  stage.expect_completed(1);
+}
+
+TEST(Throttle, IsTriedAgainOnAWriterOnceItsCeilingIsRaised) {
+  expect_to_move_once_raised("memory_bytes: 16777216 behaviour { hot_fraction: 0.5 dirty_bytes_per_s: 6e7 }", 20,
+                             "max_throttle_percent: 99");
+}
+
+TEST(Throttle, IsTriedAgainOnAWriterOnceThePauseBudgetIsRaised) {
+  expect_to_move_once_raised("memory_bytes: 16777216 behaviour { hot_fraction: 0.9 dirty_bytes_per_s: 1e8 }", 80,
+                             "pause_budget_ms: 1100");
+}
+
 }  // namespace
 }  // namespace baton::simulator
