@@ -170,16 +170,7 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   const Drain* drain = context_.fleet.drain(step.record.drain());
   if (!drain || !has_cordon(host, drain->name))
     return block(rollout, host, "an operator has lifted its cordon", Retry::kOnResume);
-  if (was_returned_unrecorded(rollout, host, context_)) {
-    absl::StatusOr<NewDrain> again = plan_drain_of(rollout, host.name, context_);
-    if (!again.ok()) return;
-    cluster::RolloutStepRecord emptying;
-    emptying.set_state(RolloutHost::EMPTYING);
-    emptying.set_drain(again->name);
-    return_to_service(again->transaction, step, context_.fleet, helpers_.views);
-    put_step(again->transaction, rollout, host.name, emptying);
-    return commit(rollout, &host, std::move(again->transaction));
-  }
+  if (was_returned_unrecorded(rollout, host, context_)) return drain_again(rollout, host);
   // Once a worker has had it, it may be in any condition, so only a report returns it to service.
   if (!step.record.lease().empty()) return;
   if (!rollout.selects(host)) return release(rollout, host, std::nullopt);
@@ -187,6 +178,11 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   if (host.record.fenced()) return block(rollout, host, kFenced, Retry::kByItself);
   const bool emptied = drain->stored().state() == v1::Drain::FINISHED && host.owned == 0;
   if (is_over(drain->stored()) && !emptied) {
+    // The backup has it as emptied, and it has returned to service since.
+    if (drain->stored().state() == v1::Drain::FINISHED && rollout.state() == v1::Rollout::RUNNING &&
+        drain->record.generation() != context_.store.position().generation()) {
+      return drain_again(rollout, host);
+    }
     // Others took the room that was foreseen. A host that is done brings more, and so pays for one more try.
     const Retry for_room = rollout.last_done > step.revision ? Retry::kByItself : Retry::kOnceAnotherIsDone;
     const Retry otherwise =
@@ -209,6 +205,17 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
     swap_in(transaction, keys::kDrain + drain->name, drain->revision, resumed);
   }
   if (!transaction.puts.empty()) commit(rollout, &host, std::move(transaction));
+}
+
+void RolloutReconciler::drain_again(const Rollout& rollout, const Host& host) {
+  absl::StatusOr<NewDrain> again = plan_drain_of(rollout, host.name, context_);
+  if (!again.ok()) return;
+  cluster::RolloutStepRecord emptying;
+  emptying.set_state(RolloutHost::EMPTYING);
+  emptying.set_drain(again->name);
+  return_to_service(again->transaction, rollout.step(host.name), context_.fleet, helpers_.views);
+  put_step(again->transaction, rollout, host.name, emptying);
+  commit(rollout, &host, std::move(again->transaction));
 }
 
 // Its turn may be far off, and until then it must not be shown with a reason that no longer holds.
@@ -257,9 +264,9 @@ std::vector<const Host*> RolloutReconciler::next_candidates(const Rollout& rollo
 bool RolloutReconciler::can_be_tried(const Rollout& rollout, const Host& host) {
   if (!may_be_tried_again(rollout, rollout.step(host.name))) return false;
   if (const Cordon* hold = bare_hold_on(host)) {
-    const std::string why = fmt::format(
-        "a worker from before the restore may have it; once that has ended, `baton host uncordon {} --owner {}`",
-        host.name, hold->stored().owner());
+    const std::string why =
+        fmt::format("a worker of {1} may still have it; once that has ended, `baton host uncordon {0} --owner {1}`",
+                    host.name, hold->stored().owner());
     block(rollout, host, why, Retry::kOnResume);
     return false;
   }

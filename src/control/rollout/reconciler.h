@@ -44,6 +44,8 @@ class RolloutReconciler : public Fleet::Listener {
   void pass();
   void sweep(size_t most);
   void review(const Rollout& rollout, const Host& host);
+  // A new drain and its cordon take the place of the step's, in one write.
+  void drain_again(const Rollout& rollout, const Host& host);
   void unblock_if_mended(const Rollout& rollout, const Host& host);
   void begin_hosts(const Rollout& rollout);
   std::vector<const Host*> next_candidates(const Rollout& rollout, size_t most);
