@@ -214,6 +214,21 @@ TEST_F(RolloutTest, ItSaysHowLongItHasLeftOnlyWhileItKeepsItsPace) {
   EXPECT_NEAR(shown().seconds_since_progress(), 61, 1);
 }
 
+TEST_F(RolloutTest, AWaitForNoticeIsNoStandstillEvenBeforeTheHostIsBegun) {
+  add_fleet(2, 1, 1);
+  for (const char* vm : {"h0-vm0", "h1-vm0"})
+    call(&Api::set_vm_policy, named(vm) + "fields: 'notice_ms' policy { notice_ms: 20000 }" + etag_of_vm(vm)).value();
+  start("max_hosts: 1");
+  wait(17s);
+  ASSERT_TRUE(shown().awaits_tenants());
+  for (int look = 0; look < 3000 && shown().counts().emptying() == 0; ++look) {
+    wait(1ms);
+    const v1::Rollout rollout = shown();
+    ASSERT_TRUE(rollout.awaits_tenants() || rollout.seconds_since_progress() < 3) << rollout.DebugString();
+  }
+  EXPECT_EQ(shown().counts().emptying(), 1);
+}
+
 TEST_F(RolloutTest, ImpossibleLimitsChangeNothing) {
   add_fleet(4, 1, 2);
   for (const char* limits : {"", "max_hosts: 1 max_per_rack: 2", "max_hosts: 1 reserve_percent: 100"}) {

@@ -72,7 +72,7 @@ struct NextWork {
   // The wait, if only notice and windows keep it from moving a VM or beginning a host.
   std::string tenants;
   // Of the pending hosts that the reserve leaves room for.
-  bool one_is_due = false;
+  const Host* due = nullptr;
 };
 
 NextWork next_work(const Rollout& rollout, const v1::RolloutLimits& limits, const Context& context,
@@ -93,7 +93,7 @@ NextWork next_work(const Rollout& rollout, const v1::RolloutLimits& limits, cons
     const Host& host = context.fleet.hosts().at(name);
     if (!waits_behind_those(host) && spare_room.percent_without({name}) >= limits.reserve_percent()) {
       awaited = vm_not_yet_due(host, rollout, context);
-      if (!awaited) return {.one_is_due = true};
+      if (!awaited) return {.due = &host};
     }
     if (++tried == kMostHostsOfOneState) break;
   }
@@ -101,7 +101,7 @@ NextWork next_work(const Rollout& rollout, const v1::RolloutLimits& limits, cons
   return {.tenants = "tenants: " + describe_wait(*awaited, wait_for_schedule(*awaited, rollout, context), context)};
 }
 
-// It also sets `awaits_tenants`.
+// It also sets `awaits_tenants`, and takes a wait that has just ended out of `seconds_since_progress`.
 std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& view, const Context& context,
                     SpareRoom& spare_room) {
   if (rollout.is_over()) return "";
@@ -113,6 +113,11 @@ std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& vie
   if (view.state() == v1::Rollout::PAUSED) return "an operator to resume it";
   const NextWork next = stuck.empty() ? next_work(rollout, view.limits(), context, spare_room) : NextWork{};
   view.set_awaits_tenants(!next.tenants.empty());
+  // Its step will say when that was, but only once the host has been begun.
+  for (const uint64_t at : next.due ? ends_of_waits(*next.due, rollout, context) : std::set<uint64_t>{}) {
+    if (at > context.clock.now_ms()) break;
+    view.set_seconds_since_progress(std::min(view.seconds_since_progress(), to_seconds(context.clock.since(at))));
+  }
   std::vector<const Host*> away;
   for (const std::string& name : rollout.not_back) {
     const Host* host = context.fleet.host(name);
@@ -131,7 +136,7 @@ std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& vie
   if (counts.emptying() > 0) return "";
   if (counts.ready() > 0) return wait_for_workers(rollout, context);
   if (counts.pending() == 0) return counts.blocked() > 0 ? "its blocked hosts" : "";
-  if (next.one_is_due) return "";
+  if (next.due) return "";
   const std::string& host = *rollout.hosts_in[RolloutHost::PENDING].begin();
   const std::string why = why_reserve_holds_back(host, view.limits().reserve_percent(), spare_room);
   return why.empty() ? "" : "room: " + why;
