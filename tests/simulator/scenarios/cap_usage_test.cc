@@ -1,4 +1,4 @@
-// The bound on an easy VM's migration grows under a cap only by what other VMs had to send.
+// What a cap may hold up. The bound on an easy VM's migration grows under one only by what other VMs had to send.
 #include <gmock/gmock.h>
 
 #include "tests/simulator/scenarios/stage.h"
@@ -33,6 +33,26 @@ TEST(BoundOnProgress, AllowsForOtherVmsStateUnderACap) {
 
 TEST(BoundOnProgress, AllowsForNothingElseUnderACap) {
   EXPECT_THAT(migrate_under_a_cap(2_MiB, 7_MiB), testing::ContainsRegex("unfinished after 7[.0-9]* s"));
+}
+
+TEST(Cap, IsNotTakenForTheRateOfADistantLink) {
+  Scenario scenario{.fleet = {.hosts = {2, {.link = Rate::of(48_MiB, 1s)}}, .network = {.delay = 10ms}}};
+  scenario.settings.set_deadline_ms(40'000);
+  scenario.settings.set_pause_budget_ms(300);
+  *scenario.add_vm(host_name(0), 16_MiB).spec.add_devices() =
+      parse<v1::DeviceGroup>("count: 1 model: 'a1' final_bytes: 4194304");
+  Stage stage(scenario, /*seed=*/1);
+  Client client(stage.world, "capper");
+  client.change(
+      &control::Api::set_host_bandwidth,
+      parse<v1::SetHostBandwidthRequest>("selector { hosts: 'host-0' } bandwidth { cap_bytes_per_s: 6250000 }"));
+  stage.world.run_for(1s);
+  stage.people.migrate(vm_name(0));
+  stage.world.run_for(41s);
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+  ASSERT_THAT(stage.world.records.migrations, testing::SizeIs(1));
+  const v1::Migration& migration = stage.world.records.migrations.begin()->second;
+  EXPECT_EQ(migration.state(), v1::Migration::COMPLETED) << migration.failure().detail();
 }
 
 }  // namespace
