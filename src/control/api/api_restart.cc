@@ -76,11 +76,27 @@ class Inquiry {
   std::map<std::string, std::shared_ptr<const StorageProbes::Probe>> probes_;
 };
 
+// A migration cannot finish its cleanup while the VM's process hangs. To the migration, a restart is then a crash.
+absl::Status check_migration(const Parts& parts, const Vm& vm, bool elsewhere) {
+  const std::string& name = vm.record.migration();
+  const Migration* migration = parts.context.fleet.migration(name);
+  const bool is_ending =
+      migration && (migration->record.cancel() || migration->stored().state() == v1::Migration::CLEANING_UP);
+  if (!is_ending || !parts.reports.is_unresponsive(vm))
+    return refused("VM {} is migrating; wait for migration {} or cancel it", vm.name, name);
+  if (!elsewhere) return absl::OkStatus();
+  return refused("migration {} keeps VM {} on its host until its process has ended; leave out --elsewhere", name,
+                 vm.name);
+}
+
 absl::Status check_restartable(const Parts& parts, const Vm& vm, bool elsewhere) {
   const cluster::VmRecord& record = vm.record;
-  if (!record.migration().empty())
-    return refused("VM {} is migrating; wait for migration {} or cancel it", vm.name, record.migration());
-  if (parts.views.state_if_responsive(vm) != v1::Vm::RUNNING)
+  const bool migrates = !record.migration().empty();
+  if (absl::Status status = migrates ? check_migration(parts, vm, elsewhere) : absl::OkStatus(); !status.ok())
+    return status;
+  // It counts as starting if its agent has restarted since the process hung.
+  const v1::Vm::State state = parts.views.state_if_responsive(vm);
+  if (migrates ? state != v1::Vm::MIGRATING && state != v1::Vm::STARTING : state != v1::Vm::RUNNING)
     return refused("VM {0} is not running; `baton vm show {0}` says what it waits for", vm.name);
   if (!should_run(record)) {
     return refused(

@@ -38,6 +38,7 @@ constexpr Duration kLookForHostsEvery = 500ms;
 constexpr Duration kLookAtScheduleEvery = 1s;
 // A source reports its progress twice in this long.
 constexpr Duration kJustHeard = 1s;
+constexpr const char* kVmWasDeleted = "an operator deleted its VM";
 
 std::string_view event_of_outcome(v1::Migration::State state) {
   if (state == v1::Migration::COMPLETED) return "migration_completed";
@@ -166,11 +167,19 @@ class Steering {
   }
 
  private:
+  // No change of a record tells the planner of a hang.
+  bool deletes_hung_vm() {
+    if (!record().deletes_vm()) return false;
+    revisit_in(kLookForHostsEvery);
+    return reports_.is_unresponsive(*fleet_.vm(vm_.name()));
+  }
+
   // Destinations' copies never ran, and never will. So the VM may move, or be deleted, while the report waits for them.
   void release_vm_despite(const std::vector<std::string>& unclean) {
     const auto is_source = [this](const auto& host) { return host == vm_.owner() || host == migration().source(); };
     const auto is_absent = [this](const auto& host) { return fleet_.unreachable_hosts().contains(host); };
-    if (std::ranges::any_of(unclean, is_source)) return;
+    // So may a VM whose process hangs be deleted, since nothing else would get its source clean.
+    if (std::ranges::any_of(unclean, is_source) && !deletes_hung_vm()) return;
     const Duration wait = until_retry(kTimeToCleanUp);
     if (wait > 0s && !std::ranges::all_of(unclean, is_absent)) return revisit_in(wait);
     record().set_released_vm(true);
@@ -371,7 +380,7 @@ class Steering {
   // Hosts are not told why.
   v1::Failure why_cancelled() {
     if (migration().failure().reason() == v1::REASON_CANCELLED) return migration().failure();
-    const char* why = record().deletes_vm() ? "an operator deleted its VM" : "an operator cancelled it";
+    const char* why = record().deletes_vm() ? kVmWasDeleted : "an operator cancelled it";
     if (const Drain* drain = fleet_.drain(migration().drain()); drain && drain->record.out_of_time())
       why = "its drain's time limit passed";
     return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, why).failure();
@@ -390,6 +399,7 @@ class Steering {
     const Host* destination = fleet_.host(attempt.destination());
     std::optional<cluster::Ending> ending = lost(source, attempt.source_run(), destination);
     if (!ending) ending = lost(destination, attempt.destination_run(), source);
+    if (!ending && deletes_hung_vm()) ending = failed_ending(v1::REASON_CANCELLED, Retry::kUseless, kVmWasDeleted);
     if (!ending && age() >= deadline() + kWellPastDeadline) ending = out_of_time();
     if (!ending) return revisit_in(deadline() + kWellPastDeadline - age());
     course_.notes.emplace_back("attempt_withdrawn", ending->failure().detail());

@@ -1,6 +1,7 @@
 // Tries the reserve and the fullest hosts, and changes nothing.
 #include "control/rollout/rehearsal.h"
 
+#include "control/hosts/unrecorded.h"
 #include "control/requests/calls.h"
 #include "control/status/feasibility.h"
 
@@ -31,6 +32,13 @@ std::string why_reserve_holds_back(const std::string& host, uint32_t reserve_per
                      static_cast<int>(percent));
 }
 
+std::string why_copy_holds_back(const Host& host, const Context& context) {
+  for (const cluster::Copy& copy : unrecorded_on(host, context)) {
+    if (!copy.end()) return fmt::format("VM {}: {}", copy.vm(), advice_on(host.name, copy, context));
+  }
+  return "";
+}
+
 v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Context& context, const Reports& reports,
                              const Views& views, SpareRoom& spare_room) {
   const Fleet& fleet = context.fleet;
@@ -47,11 +55,11 @@ v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Cont
   Feasibility feasibility(each, {}, context, reports);
   for (const Host* host : fullest) {
     const v1::Drain drain = views.rehearsal(each, {host->name}, feasibility);
-    const std::string reason =
-        !host->up() ? "it is not up"
-        : drain.blockers().empty()
-            ? why_reserve_holds_back(host->name, rollout.limits().reserve_percent(), spare_room)
-            : why_blocked(drain.blockers(0).vm(), drain.blockers(0).failure(), drain.vms_blocked());
+    std::string reason = !host->up() ? "it is not up"
+                         : drain.blockers().empty()
+                             ? why_reserve_holds_back(host->name, rollout.limits().reserve_percent(), spare_room)
+                             : why_blocked(drain.blockers(0).vm(), drain.blockers(0).failure(), drain.vms_blocked());
+    if (reason.empty()) reason = why_copy_holds_back(*host, context);
     if (reason.empty()) continue;
     v1::RolloutHost& blocked = *rollout.add_hosts();
     blocked.set_name(host->name);

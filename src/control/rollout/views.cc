@@ -31,8 +31,10 @@ v1::Rollout::Counts counts_by(auto count) {
 // See v1::Rollout::hosts_stuck.
 Names stuck_hosts(const Rollout& rollout, const Context& context) {
   Names stuck;
-  const auto add_if_stuck = [&](const std::string& host) {
-    if (!context.fleet.hosts().at(host).up() || may_outlast_lease(rollout.step(host))) stuck.insert(host);
+  const auto add_if_stuck = [&](const std::string& name) {
+    const Host& host = context.fleet.hosts().at(name);
+    const bool awaits_operator = host.owned == 0 && !why_copy_holds_back(host, context).empty();
+    if (!host.up() || may_outlast_lease(rollout.step(name)) || awaits_operator) stuck.insert(name);
   };
   std::ranges::for_each(rollout.hosts_in[RolloutHost::EMPTYING], add_if_stuck);
   std::ranges::for_each(rollout.ready.begin(), rollout.first_held(context.clock.now_ms()), add_if_stuck,
@@ -45,13 +47,15 @@ std::string advice_on_outlasting_work(const Rollout& rollout, const std::string&
                      host);
 }
 
-std::string wait_for_stuck_hosts(const Rollout& rollout, const Names& stuck) {
+std::string wait_for_stuck_hosts(const Rollout& rollout, const Names& stuck, const Context& context) {
   const std::string& host = *stuck.begin();
   const RolloutStep& step = rollout.step(host);
   if (may_outlast_lease(step)) {
     return fmt::format("the command that {} started for {} to end; {}", step.record.worker(), host,
                        advice_on_outlasting_work(rollout, host));
   }
+  if (const Host& held = context.fleet.hosts().at(host); held.up())
+    return "an operator to see to " + why_copy_holds_back(held, context);
   return fmt::format("{}{} to return or be reported failed: {}, but not up", host,
                      stuck.size() > 1 ? fmt::format(" and {} more", stuck.size() - 1) : "",
                      step.record.state() == RolloutHost::READY ? "ready" : "emptying");
@@ -125,7 +129,7 @@ std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& vie
                        away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "",
                        away.front()->up() ? "its agent has not answered since" : "unreachable");
   }
-  if (!stuck.empty()) return wait_for_stuck_hosts(rollout, stuck);
+  if (!stuck.empty()) return wait_for_stuck_hosts(rollout, stuck, context);
   const v1::Rollout::Counts& counts = view.counts();
   if (view.awaits_tenants()) return next.tenants;
   if (counts.emptying() > 0) return "";

@@ -19,11 +19,13 @@ namespace baton::control {
 namespace {
 
 // Each of these may pass, but nothing says when.
-std::optional<v1::Failure> why_stuck(const Vm& vm, const Reports& reports) {
+std::optional<v1::Failure> why_stuck(const Vm& vm, const Context& context, const Reports& reports) {
   const auto failure = [&](v1::Reason reason, const std::string& why) {
     return migration::failed_ending(reason, migration::Retry::kMayHelp, why, "see `baton vm show " + vm.name + "`")
         .failure();
   };
+  if (!context.is_current(vm.record))
+    return failure(v1::REASON_PEER_LOST, "it has been neither found nor recovered since the store lost records");
   if (const auto* obstacle = reports.claim_obstacle(vm)) return failure(v1::REASON_PEER_LOST, obstacle->why());
   if (const std::string warning = reports.warning_on(vm); warning.find(migration::kCannotMigrate) != std::string::npos)
     return failure(v1::REASON_DEVICE, warning);
@@ -89,7 +91,7 @@ Feasibility::Limit Feasibility::slowest_limit(const Host& source) const {
 }
 
 std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& source) {
-  if (migration::is_powered_off(vm.record)) return std::nullopt;
+  if (migration::is_powered_off(vm.record) && context_.is_current(vm.record)) return std::nullopt;
   if (auto obstacle = obstacle_to_one_migration(vm, source); obstacle || time_limit_ == 0s) return obstacle;
   const auto too_late = [&](const std::string& why, const std::string& advice) {
     const std::string detail = fmt::format("{}, and the time limit is {}", why, to_string(time_limit_));
@@ -112,7 +114,7 @@ std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& so
 // Pages of zeros are not sent, but only the source knows how many there are. So the whole VM counts.
 std::optional<v1::Failure> Feasibility::obstacle_to_one_migration(const Vm& vm, const Host& source) const {
   using migration::failed_ending;
-  if (auto stuck = why_stuck(vm, reports_)) return stuck;
+  if (auto stuck = why_stuck(vm, context_, reports_)) return stuck;
   const v1::Settings strict = within_budget(settings_, vm.record.policy(), overrides_);
   const Duration budget = std::min(from_ms(strict.pause_budget_ms()), migration::guest_allowance(strict));
   const Duration pause = hypervisor::stop_time(vm.record.spec()) + hypervisor::resume_time(vm.record.spec());

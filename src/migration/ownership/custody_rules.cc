@@ -222,12 +222,11 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
     return awaits_storage && record().running_run() != 0 ? Wish{change(Change::STOPPED, 0)} : std::nullopt;
   }
   follow_power(now, actions);
+  // The last attempt's source may still wait for a process that hangs.
+  if (record().deleting() && !record().has_attempt()) kill("the VM is being deleted", actions);
   if (process_ == Process::kDying) return std::nullopt;
   if (source_) return source_->wants_arm() ? Wish{change(Change::ARM, source_->attempt().value)} : std::nullopt;
-  if (!record().has_attempt()) {
-    if (record().deleting()) kill("the VM is being deleted", actions);
-    return std::nullopt;
-  }
+  if (!record().has_attempt()) return std::nullopt;
 
   const bool fresh =
       host_.run.is(attempt.source_run()) && attempt.number() > joined_ && attempt.state() == cluster::Attempt::OPEN;
