@@ -23,7 +23,9 @@ def main():
         support.cluster.PROGRAMS = NEW
         if OLDEST:
             (site.dir / "storage").mkdir()
-            site.run("storage", "create", site.dir / "storage", "--cluster-id", site.flag("controller-0", "--cluster-id"))
+            site.run(
+                "storage", "create", site.dir / "storage", "--cluster-id", site.flag("controller-0", "--cluster-id")
+            )
         upgrade(site, "store-0")
         await_serving(site, "store-0")
         upgrade(site, "controller-0", *(("--state-dir", site.dir / "controller-0/state") if OLDEST else ()))
