@@ -10,7 +10,7 @@ and `vm delete` never finished. Found by an independent test of the operator's t
 - `vm restart` is accepted once the migration is cancelled or cleaning up. `--elsewhere` is still refused, since no VM is given to another host while it has a migration.
 - For `vm delete`, the planner withdraws an attempt that is not armed, and lets go of the VM without waiting for its source. The migration fails once the process is gone.
 
-**What is left.** A process that hangs after its attempt was armed needs `migration cancel` and `vm restart` before `vm delete`. A deletion that comes first waits until
-the process answers or is killed by hand, since only the two hosts may end an armed attempt. That has no test. Under an agent of 0.2.0, so does any deletion of a hung VM in an attempt.
+**What is left.** A process that hangs between sending its last state and giving the VM up needs `migration cancel` and `vm restart` before `vm delete`. A deletion that comes first waits until
+the process answers or is killed by hand, since the destination may yet get its grant. `vm-that-hangs-in-its-pause-cannot-be-deleted` shows that, and is expected to fail. The deletion would have to reach the host while the attempt is open, which was not built. Under an agent of 0.2.0, any deletion of a hung VM in an attempt waits.
 
 **Tests.** The script of this name, and `drain-keeps-a-hung-vm-from-being-deleted`.
