@@ -2,6 +2,7 @@
 #include <deque>
 #include <ranges>
 
+#include "control/api/mac_addresses.h"
 #include "control/api/policies.h"
 #include "control/api/selection.h"
 #include "control/parts.h"
@@ -34,6 +35,9 @@ absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name, con
   view.set_etag(etag_of(*vm, parts.context, meanwhile));
   const Reports::OfVm& report = parts.reports.of_vm(name);
   if (report.epoch >= vm->record.epoch()) view.set_started_from(report.started_from);
+  // A host says it in only one heartbeat, which this controller may have missed.
+  if (view.started_from().empty() && vm->record.started_epoch() == vm->record.epoch())
+    view.set_started_from(vm->record.started_from());
   return view;
 }
 
@@ -102,6 +106,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), parts.context);
   if (absl::Status status = yield_to_later_calls(write, existence_of(request.name()), seen, fleet); !status.ok())
     return status;
+  if (absl::Status status = reserve_mac_addresses(write.transaction, record, fleet); !status.ok()) return status;
   book(write.transaction, host, parts.context);
   if (reserve > 0) parts.spare_room.book_for_vm(write.transaction);
   keep_apart(write.transaction, record.policy(), host, fleet);

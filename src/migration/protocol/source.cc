@@ -368,7 +368,9 @@ void Source::on_refused(Time now) {
 }
 
 void Source::on_process_lost(Actions& actions) {
-  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the VM's process on the source died"), actions);
+  cluster::Ending ending = failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the VM's process on the source died");
+  ending.set_blameless(true);
+  end(std::move(ending), actions);
 }
 
 void Source::protocol_error(std::string_view what, Actions& actions) {
@@ -417,9 +419,11 @@ v1::Tally Source::tally() const {
   return tally;
 }
 
-Bytes Source::unsent() const {
+Bytes Source::unsent(Time now) const {
   if (stage_ < Stage::kPrecopy || (stage_ == Stage::kPrecopy && flow_.round == 0)) return state_size_;
-  if (stage_ > Stage::kPrecopy || flow_.round > 1 || flow_.round_sent) return {};
+  if (stage_ > Stage::kPrecopy) return {};
+  if (const Situation situation = this->situation(now); situation.waits_for_cap()) return situation.left();
+  if (flow_.round > 1 || flow_.round_sent) return {};
   return flow_.memory_left + devices_.copyable();
 }
 
