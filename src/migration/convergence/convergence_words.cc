@@ -141,13 +141,17 @@ cluster::Ending Convergence::explain_stall(const Situation& situation) const {
   }
   const auto regrowing = situation.devices.regrown_since(situation.now - detector_.stagnant());
   if (regrowing.empty() || situation.cannot_be_made_to_fit()) {
+    // A pause may exceed a cap, but no round does.
+    const Flow& flow = situation.flow;
+    const bool capped = flow.cap.known() && flow.cap < flow.pause_rate;
+    const std::string limit = capped ? "an operator's cap holds its host's migrations to " + to_string(flow.cap)
+                                     : "the link carries " + to_string(flow.pause_rate);
     return failed_ending(
         v1::REASON_STALLED, Retry::kUseless,
-        fmt::format("the guest dirties at least {} and the link carries {}, so {} is always left; {}",
-                    to_string(rounds_.dirty_rate()), to_string(situation.flow.pause_rate), to_string(situation.left()),
-                    throttling),
+        fmt::format("the guest dirties at least {} and {}, so {} is always left; {}", to_string(rounds_.dirty_rate()),
+                    limit, to_string(situation.left()), throttling),
         fmt::format("allow a pause of {} or {}, or {}", to_string(scaled(situation.predicted_pause(), 1.5)), more,
-                    remedy_for(situation.flow.constraint)));
+                    remedy_for(capped ? Constraint::kCap : flow.constraint)));
   }
   const Duration interval =
       calming_.interval() > Duration::zero() ? calming_.interval() : situation.age / situation.devices.regrowths();

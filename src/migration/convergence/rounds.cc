@@ -2,6 +2,8 @@
 // waiting for a quiet phase; then throttling, once rounds have failed with nobody else in the way.
 #include "migration/convergence/rounds.h"
 
+#include <limits>
+
 namespace baton::migration {
 namespace {
 
@@ -14,10 +16,17 @@ constexpr uint32_t kFailuresBeforeThrottling = 2;
 // A round that leaves more than this share of its own size has failed.
 constexpr double kFailingYield = 0.85;
 constexpr uint32_t kNearMissesBeforeAimingLower = 8;
+// A cap that rises by less is no new chance.
+constexpr double kRiseOfACap = 1.25;
+
+Rate most_allowed(const Flow& flow) {
+  return flow.cap.known() ? flow.cap : Rate{std::numeric_limits<double>::infinity()};
+}
 
 }  // namespace
 
 bool Rounds::advance(const Situation& situation, Demand& demand, Actions& actions) {
+  follow_cap(situation.flow);
   throttle_ = std::min(throttle_, situation.limits.max_throttle_percent);
   if (!situation.flow.has_reservation) unreserved_at_ = situation.now;
   phases_.observe(situation, throttle_ > 0);
@@ -58,6 +67,17 @@ bool Rounds::advance(const Situation& situation, Demand& demand, Actions& action
 void Rounds::on_measured(Time now) {
   measuring_ = false;
   measured_at_ = now;
+}
+
+// Rounds that failed under a cap say nothing of a higher one. Nor does the round that the change falls in.
+void Rounds::follow_cap(const Flow& flow) {
+  if (!cap_tried_ || most_allowed(flow).bytes_per_s <= kRiseOfACap * cap_tried_->bytes_per_s) return;
+  cap_tried_ = most_allowed(flow);
+  on_limits_raised();
+  failures_alone_ = 0;
+  grants_at_failure_.reset();
+  rest_until_ = {};
+  if (round_) round_->had_reservation = false;
 }
 
 // A round that is not going to shrink anything shows it early, and the rest of it would be waste.
@@ -104,6 +124,7 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   }
   // Until a reservation has been measured, "does not fit" rests on an ordinary rate, which loss may have spoiled.
   if (yield <= kFailingYield || !round.had_reservation || !situation.flow.reservation_measured) return;
+  cap_tried_ = std::max(cap_tried_.value_or(Rate{}), most_allowed(situation.flow));
   if (throttle_ > 0) return escalate(situation, actions);
 
   just_failed_ = true;

@@ -56,6 +56,7 @@ class Rounds {
     bool landed = false;
   };
 
+  void follow_cap(const Flow& flow);
   void watch_round(const Situation& situation, Actions& actions);
   bool needs_fresh_figures(const Situation& situation) const;
   void judge_round(const Situation& situation, Actions& actions);
@@ -90,6 +91,9 @@ class Rounds {
   // Flow::reservations_granted when a round last failed with a reservation, until the next round.
   std::optional<uint32_t> grants_at_failure_;
   uint32_t failures_alone_ = 0;
+  // The highest cap under which a round has failed, or has been tried again. It never falls, so a part of a shared cap
+  // that swings cannot put a verdict off for ever.
+  std::optional<Rate> cap_tried_;
   // When it last had no bandwidth reservation.
   Time unreserved_at_{};
   Time rest_until_{};

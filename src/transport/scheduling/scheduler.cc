@@ -297,6 +297,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
       entry->questions >= kQuestionsToHoldUp || (entry->outflow.demand().watches_destination && channel_is_silent);
   flow.path_failed_a_pause = entry->route->failed_a_pause;
   flow.host_rate = rate();
+  flow.cap = cap_.rate();
   flow.constraint = constraint_of(traffic());
   flow.lossy = contention_.lossy();
   for (const auto& [id, route] : routes_) {

@@ -183,5 +183,41 @@ TEST(Throttle, IsTriedAgainOnAWriterOnceThePauseBudgetIsRaised) {
                              "pause_budget_ms: 1100");
 }
 
+// The guest outwrites its host's cap, and not its link. Half time is just short of 26 s.
+v1::Migration move_under_a_cap(Duration lifted_after) {
+  Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
+  scenario.fleet.hosts.resize(2, {.link = Rate{35e6}});
+  scenario.settings.set_deadline_ms(54'000);
+  scenario.add_vm(host_name(0), {}).spec =
+      parse<v1::VmSpec>("memory_bytes: 25165824 behaviour { hot_fraction: 0.7 dirty_bytes_per_s: 1.25e7 }");
+  Stage stage(scenario, /*seed=*/1);
+  Client client(stage.world, "capper");
+  const auto set_cap = [&](uint64_t bytes_per_s) {
+    auto request = parse<v1::SetHostBandwidthRequest>("selector { hosts: 'host-0' }");
+    request.mutable_bandwidth()->set_cap_bytes_per_s(bytes_per_s);
+    client.change(&control::Api::set_host_bandwidth, request);
+  };
+  set_cap(2'500'000);
+  stage.world.run_for(1s);
+  stage.people.migrate(vm_name(0), host_name(1));
+  stage.world.run_for(lifted_after);
+  set_cap(0);
+  stage.run_until_migrations_finish(60s);
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+  return stage.world.records.migrations.begin()->second;
+}
+
+TEST(StallUnderACap, IsForgottenOnceTheCapIsLifted) {
+  for (Duration after = 13s; after <= 25s; after += 2s)
+    EXPECT_EQ(move_under_a_cap(after).state(), v1::Migration::COMPLETED) << to_string(after);
+}
+
+TEST(StallUnderACap, NamesTheCap) {
+  const v1::Failure failure = move_under_a_cap(55s).failure();
+  EXPECT_EQ(failure.reason(), v1::REASON_STALLED);
+  EXPECT_THAT(failure.detail(), testing::HasSubstr("an operator's cap holds its host's migrations to 2.3 MiB/s"));
+  EXPECT_THAT(failure.advice(), testing::HasSubstr("raise the cap"));
+}
+
 }  // namespace
 }  // namespace baton::simulator
