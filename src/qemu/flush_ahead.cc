@@ -37,32 +37,38 @@ Duration flush(const ImageFile& disk, const std::function<void()>& on_error) {
 
 Duration FlushTimes::expected(Time now) const {
   const Duration so_far = now - std::min(began, now);
-  return !last || so_far > 2 * *last + kOverdueAfter ? hypervisor::kUnknownTime : std::max(*last, so_far);
+  if (!last || so_far > 2 * *last + kOverdueAfter) return hypervisor::kUnknownTime;
+  return began == kNever ? *last : std::max({*last, so_far, last_in_all - so_far});
 }
 
 struct FlushAhead::Shared {
   void flush_all(const std::vector<ImageFile>& images) {
-    for (auto times = disks.begin(); const ImageFile& image : images) {
+    for (size_t next = 0; const ImageFile& image : images) {
       if (!image.is_disk()) continue;
+      const size_t disk = next++;
       std::unique_lock lock(mutex);
       if (held) return;
-      times->began = Time::clock::now();
+      if (!chosen.at(disk)) continue;
+      const Time began = disks[disk].began = Time::clock::now();
       lock.unlock();
-      const Duration cost = flush(image, [&] { report_error(times - disks.begin()); });
+      const Duration cost = flush(image, [&] { report_error(disk); });
       lock.lock();
-      *times++ = {.last = cost};
+      disks[disk] = {.last = cost, .last_in_all = Time::clock::now() - began};
     }
   }
 
   FlushErrors::Report report_error;
   std::mutex mutex;
   bool held = false;
+  std::vector<bool> chosen;
   std::vector<FlushTimes> disks;
 };
 
-FlushAhead::FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images, FlushErrors::Report report_error)
+FlushAhead::FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images, std::vector<bool> chosen,
+                       FlushErrors::Report report_error)
     : shared_(std::make_shared<Shared>()) {
   shared_->report_error = std::move(report_error);
+  shared_->chosen = std::move(chosen);
   shared_->disks.resize(std::ranges::count_if(*images, &ImageFile::is_disk));
   if (shared_->disks.empty()) return;
   std::thread([wanted = std::weak_ptr(shared_), images] {
@@ -71,6 +77,11 @@ FlushAhead::FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& imag
       shared->flush_all(*images);
     }
   }).detach();
+}
+
+void FlushAhead::choose(std::vector<bool> disks) {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->chosen = std::move(disks);
 }
 
 void FlushAhead::hold(bool held) {

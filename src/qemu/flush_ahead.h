@@ -14,20 +14,26 @@ namespace baton::qemu {
 
 // Of one disk.
 struct FlushTimes {
-  // What QEMU's flush would take now. It is hypervisor::kUnknownTime before the first, and while one is overdue.
+  // How long a pause that began now would wait, for QEMU's flush and for the one under way. It is
+  // hypervisor::kUnknownTime before the first, and while one is overdue.
   Duration expected(Time now) const;
 
   // What the last would have taken QEMU, and when the one under way began.
   std::optional<Duration> last;
   Time began = kNever;
+  // What the last took with its open and close.
+  Duration last_in_all{};
 };
 
 // The storage may hang, so a thread flushes, and is left behind once it is no longer wanted.
 class FlushAhead {
  public:
   // Throws std::system_error.
-  FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images, FlushErrors::Report report_error);
+  FlushAhead(const std::shared_ptr<const std::vector<ImageFile>>& images, std::vector<bool> chosen,
+             FlushErrors::Report report_error);
 
+  // It flushes only these. A flush of any other could do nothing but fail.
+  void choose(std::vector<bool> disks);
   // While it is held, it begins no flush.
   void hold(bool held);
   // Whether a flush of one of those disks may yet report an error.

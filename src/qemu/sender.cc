@@ -107,7 +107,8 @@ void Sender::start_streams() {
   dirty_ = DirtyEstimate(Bytes{machine_.spec().memory_bytes()} * 101 / 100 + 1_MiB);
   machine_.migrate("migrate", far_end);
   report();
-  flush_ahead_.emplace(machine_.images().files(), machine_.flush_errors().reporter());
+  flush_ahead_.emplace(machine_.images().files(), machine_.disks().may_need_flush(Time::clock::now()),
+                       machine_.flush_errors().reporter());
 }
 
 void Sender::close() {
@@ -280,9 +281,10 @@ vm::DeviceStatus& Sender::report() {
     status.set_dirty_bytes(std::max<uint64_t>(dirty_.at(Time::clock::now(), machine_.pass_began()).count(), 1));
     status.set_stop_copy_bytes(kMachineState.count());
     const v1::QemuSettings& settings = machine_.spec().qemu();
+    const std::vector<bool> written = machine_.disks().may_need_flush(Time::clock::now());
+    if (flush_ahead_) flush_ahead_->choose(written);
     // The first status gives the least that any pause will take.
-    const Duration flush =
-        flush_ahead_ ? flush_ahead_->expected(machine_.disks().may_need_flush(Time::clock::now())) : 0s;
+    const Duration flush = flush_ahead_ ? flush_ahead_->expected(written) : 0s;
     const bool emulated = std::string_view(machine_.accelerator()) == kEmulation;
     status.set_stop_us(to_us(flush + time_to_load(settings, emulated)));
     status.set_resume_us(to_us(time_to_start_queues(settings)));

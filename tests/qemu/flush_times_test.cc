@@ -15,5 +15,12 @@ TEST(FlushTimes, AFlushIsExpectedToTakeAsLongAsTheLastUnlessItIsOverdue) {
   EXPECT_EQ(times.expected(Time{1s}), hypervisor::kUnknownTime);
 }
 
+TEST(FlushTimes, APauseIsExpectedToWaitForTheCloseOfTheFlushUnderWay) {
+  FlushTimes times{.last = 100ms, .last_in_all = 300ms};
+  EXPECT_EQ(times.expected(Time{10ms}), 100ms);
+  times.began = Time{};
+  EXPECT_EQ(times.expected(Time{10ms}), 290ms);
+}
+
 }  // namespace
 }  // namespace baton::qemu

@@ -125,3 +125,40 @@ def test_a_guest_does_not_leave_while_a_flush_ahead_may_yet_fail(guest, disk):
         time.sleep(2.5)
         assert disk.fails
         write_without_a_sync(guest, disk)
+
+
+def test_a_disk_that_was_synced_long_ago_is_not_flushed_ahead(guest, disk):
+    assert syncs(guest)
+    # A write counts as recent for 10 s after the source has seen it.
+    time.sleep(20)
+    disk.fails = "flush ahead"
+    guest.cluster.run("migrate", "db", *PATIENT)
+    assert disk.fails
+    assert syncs(guest)
+
+
+@pytest.mark.parametrize("disk", ["raw", "qcow2"], indirect=True)
+def test_a_failed_flush_does_not_hold_a_guest_whose_write_cache_is_off(guest, disk):
+    assert syncs(guest)
+    assert succeeds(guest, "echo write through > /sys/block/vda/cache_type")
+    write_without_a_sync(guest, disk)
+    disk.fails = "flush ahead"
+    guest.cluster.run("migrate", "db", *PATIENT)
+    assert not disk.fails
+    assert guest.stat().boot == guest.boot
+
+
+def test_a_disk_whose_write_cache_is_off_excuses_no_other(guest, disk):
+    assert succeeds(guest, "echo write through > /sys/block/vdb/cache_type")
+    disk.fails = "flush ahead"
+    guest.cluster.run("migrate", "db", *PATIENT, status=1)
+    assert_stays_until_it_has_heard(guest)
+
+
+@pytest.mark.xfail(strict=True, reason="QEMU's counts do not show that a recent write came before the latest sync")
+def test_a_failed_flush_ahead_does_not_harm_a_guest_that_syncs_each_write(guest, disk):
+    write = "dd if=/init of=/dev/vda bs=4k seek=1600 count=1 oflag=direct conv=fsync 2>&-"
+    assert succeeds(guest, f"(while {write}; do sleep 1; done; touch /told) & sleep 2")
+    disk.fails = "flush ahead"
+    guest.cluster.run("migrate", "db", *PATIENT)
+    assert succeeds(guest, "sleep 2; [ ! -e /told ]")

@@ -27,6 +27,14 @@ void give_up(const std::string& why) {
   throw std::runtime_error("a disk could not be flushed, and the guest could not be told: " + why);
 }
 
+// In a list of QEMU's block devices.
+const nlohmann::json& entry_of(const Disks::Disk& disk, const nlohmann::json& devices) {
+  const auto is_its = [&](const nlohmann::json& device) { return device.value("qdev", "") == backend_of(disk); };
+  const auto device = std::ranges::find_if(devices, is_its);
+  if (device == devices.end()) give_up("QEMU does not list " + disk.device);
+  return *device;
+}
+
 Monitor::Command attach(const Disks::Disk& disk, const std::string& node) {
   return {.name = "qom-set",
           .arguments = {{"path", path_of(disk)}, {"property", "drive"}, {"value", node}},
@@ -77,21 +85,37 @@ void FlushErrors::on_wake(const hypervisor::Poller& poller, bool disks_are_activ
   const uint32_t failed_disks = inbox_->disks.exchange(0);
   if (!std::exchange(may_have_heard_, false) && failed_disks == 0) return;
   counting_ = true;
+  if (failed_disks == 0) return count(failed_disks);
+  const auto on_return = [this, failed_disks](const nlohmann::json& devices) {
+    count(with_write_cache(failed_disks, devices));
+  };
+  const auto on_error = [this, failed_disks](const std::string&) { count(failed_disks); };
+  monitor_.post({.name = "query-block", .on_return = on_return, .on_error = on_error});
+}
+
+void FlushErrors::count(uint32_t failed_disks) {
   monitor_.post(
       {.name = "query-blockstats", .on_return = std::bind_front(&FlushErrors::on_counts, this, failed_disks)});
+}
+
+// If a guest has turned the cache off, QEMU syncs each write before it answers, and the guest sends no flush to fail.
+uint32_t FlushErrors::with_write_cache(uint32_t failed_disks, const nlohmann::json& devices) const {
+  const nlohmann::json::json_pointer has_cache("/inserted/cache/writeback");
+  for (size_t number = 0; number < disks_.all().size(); ++number) {
+    if (!entry_of(disks_.all()[number], devices).value(has_cache, true)) failed_disks &= ~(1U << number);
+  }
+  return failed_disks;
 }
 
 void FlushErrors::on_counts(uint32_t failed_disks, const nlohmann::json& devices) {
   counting_ = false;
   for (size_t number = 0; number < failures_before_.size(); ++number) {
     const Disks::Disk& disk = disks_.all()[number];
-    const auto is_its = [&](const nlohmann::json& device) { return device.value("qdev", "") == backend_of(disk); };
-    const auto device = std::ranges::find_if(devices, is_its);
-    if (device == devices.end()) give_up("QEMU does not list " + disk.device);
-    const uint64_t failures = device->at("stats").at("failed_flush_operations");
+    const nlohmann::json& counts = entry_of(disk, devices).at("stats");
+    const uint64_t failures = counts.at("failed_flush_operations");
     std::optional<uint64_t>& before = failures_before_[number];
     // A disk that the guest has not written on this host has nothing to lose.
-    if ((failed_disks >> number & 1U) != 0 && device->at("stats").at("wr_operations") != 0) {
+    if ((failed_disks >> number & 1U) != 0 && counts.at("wr_operations") != 0) {
       if (!std::exchange(before, failures)) fail_flushes(disk);
     } else if (before && failures > *before) {
       before.reset();

@@ -36,6 +36,9 @@ class FlushErrors {
  private:
   struct Inbox;
 
+  void count(uint32_t failed_disks);
+  // Those of the failed disks that may hold writes which a sync has yet to save.
+  uint32_t with_write_cache(uint32_t failed_disks, const nlohmann::json& devices) const;
   void on_counts(uint32_t failed_disks, const nlohmann::json& devices);
   void fail_flushes(const Disks::Disk& disk);
   void allow_flushes(const Disks::Disk& disk);
