@@ -12,11 +12,14 @@ of unsynced writes is under way. If QEMU refuses the node, the guest ends as in 
 
 **Cost.**
 
-- A flush that fails with nothing lost fails a sync all the same, and a guest's file system may then turn read-only. After a pause, that holds for every disk that the guest has written on this host.
-- The guest cannot move until it has synced each of those disks, or has been stopped and started. One that has turned its disk's write cache off sends no flush, and its writes fail until then.
+- A flush that fails with nothing lost fails a sync all the same, [unless the disk is idle and synced or has no write cache](passing-outage-pins-a-guest-that-lost-nothing.md), and a guest's file system may then turn read-only. After a pause, that holds for every disk that the guest has written on this host.
+- The guest cannot move until it has synced each of those disks, or has been stopped and started.
+- [The guest stands still](flush-error-freezes-a-running-guest.md) while the node is put in place or taken away, until the storage has answered its requests in flight.
+- A pause [waits for a flush ahead](pause-waits-for-a-flush-aheads-close.md) that is under way, with its open and close.
 - A pause that is undone while QEMU still stops the guest takes one more round trip to the monitor.
 
 **What remains.** If a flush ahead takes the only report, a sync that the running guest makes at the same moment, or in the few milliseconds before the node is in place, can succeed. Its next one fails.
-Only giving up the flush ahead would close that. A guest keeps the old behaviour until it has moved to a new `baton-qemu`, or been started again.
+Only giving up the flush ahead would close that. With its write cache off a guest sends no flush, so it never hears of a lost write that was in flight then, or that it left unsynced as it turned the cache off.
+A guest keeps the old behaviour until it has moved to a new `baton-qemu`, or been started again.
 
 **Tests.** The script of this name, and `tests/qemu/test_flush_errors.py`.

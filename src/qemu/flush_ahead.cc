@@ -38,7 +38,7 @@ Duration flush(const ImageFile& disk, const std::function<void()>& on_error) {
 Duration FlushTimes::expected(Time now) const {
   const Duration so_far = now - std::min(began, now);
   if (!last || so_far > 2 * *last + kOverdueAfter) return hypervisor::kUnknownTime;
-  return began == kNever ? *last : std::max({*last, so_far, last_in_all - so_far});
+  return began == kNever ? *last : std::max({*last, so_far, last_in_all});
 }
 
 struct FlushAhead::Shared {

@@ -21,7 +21,7 @@ struct FlushTimes {
   // What the last would have taken QEMU, and when the one under way began.
   std::optional<Duration> last;
   Time began = kNever;
-  // What the last took with its open and close.
+  // What the last took with its open and close. A pause that meets the next may wait for all of that.
   Duration last_in_all{};
 };
 

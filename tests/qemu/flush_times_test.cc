@@ -19,7 +19,7 @@ TEST(FlushTimes, APauseIsExpectedToWaitForTheCloseOfTheFlushUnderWay) {
   FlushTimes times{.last = 100ms, .last_in_all = 300ms};
   EXPECT_EQ(times.expected(Time{10ms}), 100ms);
   times.began = Time{};
-  EXPECT_EQ(times.expected(Time{10ms}), 290ms);
+  EXPECT_EQ(times.expected(Time{10ms}), 300ms);
 }
 
 }  // namespace
