@@ -172,3 +172,12 @@ Each pair below ran in turn, and every run kept every promise.
 | Pause p99, ms | 63, 94, 98 | 56, 55, 61 | 105, 57, 91 | 71, 75, 84 |
 | Migration p99, s | 49, 50, 71 | 69, 57, 74 | 54, 47, 50 | 49, 53, 49 |
 | The cores' wait for their host, s | 11, 12, 361 | 185, 137, 284 | 3, 12, 12 | 27, 62, 2 |
+
+With the later fixes of throttles, turns and caps, the difference is within the spread of the runs. Every run kept every promise. The warm-ups took 1.36 and 1.26 times the floor.
+
+| | 0ce8a3db | f743e6ba |
+| --- | --- | --- |
+| Drain over floor | 1.26, 1.27, 1.30 | 1.30, 1.21, 1.32 |
+| Pause p99, ms | 55, 90, 56 | 70, 65, 94 |
+| Longest pause, ms | 96, 248, 117 | 124, 226, 198 |
+| The cores' wait for their host, s | 24, 17, 76 | 42, 1, 2 |

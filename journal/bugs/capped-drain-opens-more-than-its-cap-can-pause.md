@@ -9,3 +9,4 @@ Found by an independent test of the core, in plain use.
 **Fix.** While a cap puts a pause off, all that the attempt has left is in the backlog, and in `baton_host_unsent_bytes`. Without a cap nothing changes.
 
 **Test.** The script of this name.
+It is timed: on overloaded cores the link is too slow for its pauses, and it failed 1 run of 2 there. It passed 6 of 6 otherwise.

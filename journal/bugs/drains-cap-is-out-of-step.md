@@ -8,4 +8,6 @@ Found by an independent test of the core, in plain use.
 
 **Fix.** The part is checked against the drains that the host serves. With no capped one it is void. With a capped one that it does not honour, the host gets an equal part.
 
-**Tests.** `cancelled-drains-cap-lingers`, and `paused-drains-cap-is-ignored`, which showed its bug in about half of its runs.
+**A regression.** An independent test found that a host which was making room lost the cap once it was cordoned, since it then counts as serving no drain. Such a host now keeps its part.
+
+**Tests.** `cordoned-room-maker-escapes-a-drains-cap`, `cancelled-drains-cap-lingers`, and `paused-drains-cap-is-ignored`, which showed its bug in about half of its runs.

@@ -11,8 +11,16 @@ the store and the storage failed; only two real guests moved live in those. Four
 38 more runs of `scripts/record` on 0ac9812a, with 90 rules, also lost no write and ran no VM twice. 18 were clean. The rest showed three new bugs, known ones,
 probable overload, or three new rules that were wrong and were corrected.
 
+27 more on 73016ab8 (seeds 910901 to 910926, and 910931) ran no VM twice, and 19 were clean. Three had a rollout of real and simulated guests under faults, and held. A second checker found two bugs in them,
+since fixed. Of the eight others, one broke a wrong rule, one showed bugs of 0.2.0, one had a needless `vm_restarted`, and five were of new mixes that the rules cannot judge. In those, every lost write followed a `vm recover`.
+No cut by Baton reached a fence, probably because the recorder kills a hung host's agent first, which wakes its guests.
+
 ## Seen once
 
+- `vm_restarted` was logged for a VM that had never run, when its agent was killed just after it was allowed to boot.
+- A legacy source under a cap failed five attempts with `legacy_regrowth`. A writer beside a livelocking guest on one host failed as `stalled` in 1 move of 8.
+- `RestartVm` went unanswered for 10 s on slow storage. A repeated `rollout start` with its hosts in another order was refused.
+- In a `--config` file, `rack = []` selected every host, and `at-once = 0` counted as given.
 - A link that was reset as the source's process was killed gave a false `protocol_error`. It did not recur in 150 moves with such a reset and kill, and reading the code found no cause.
 - 5 of 43 faulted handovers rebooted a guest whose source was unharmed. Each killed the destination 3 to 6 ms after the grant, which fits [the time between its claim and its run](../claiming-before-running.md). None was traced.
 - A guest that wrote after its mount had died was paused eight times.
@@ -28,6 +36,8 @@ probable overload, or three new rules that were wrong and were corrected.
 
 ## Suspected
 
+- A swap disk is never synced, so a failed flush in a pause may keep its guest from moving until it restarts.
+- After a restore, a failed host's hold from an older rollout may hide a newer lease.
 - A killed destination's writes on hung NFS might land after its reported end has let the guest restart. A policy that cannot be written beside its VM is not tried again.
 - After a rename with a reboot, a VM's note offers only a fence of the old name. An accepted `vm end` does not follow a rename.
 - A guest that powers off during its host's rename may boot. So may a recovered, stopped one on an agent of 0.2.0 that joins later.

@@ -8,6 +8,7 @@ import statistics
 import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -28,8 +29,10 @@ def isolated(tmp_path):
     """Calls a function in namespaces of its own, and returns its result."""
 
     def call(function):
+        result = tmp_path / f"result-{threading.get_ident()}"
+
         def work(scratch):
-            (tmp_path / "result").write_text(json.dumps(function(scratch)))
+            result.write_text(json.dumps(function(scratch)))
             return 0
 
         if (child := os.fork()) == 0:
@@ -40,7 +43,7 @@ def isolated(tmp_path):
         if (status := os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])) == 2:
             pytest.skip("this machine does not allow namespaces or loop devices")
         assert status == 0
-        return json.loads((tmp_path / "result").read_text())
+        return json.loads(result.read_text())
 
     return call
 
@@ -216,9 +219,15 @@ def test_any_two_nodes_are_one_round_trip_apart(isolated):
 
 @needs_root
 def test_jitter_adds_up_to_so_much_to_a_round_trip(isolated):
-    times = isolated(lambda _: round_trips_ms(fabric(0, rtt_ms=2, jitter_ms=10), "a-0", "b-0", count=200))
+    """A virtual machine's cores can wake late, which lengthens every trip. A steady path beside it shows by how much."""
+
+    def measure(network):
+        return isolated(lambda _: round_trips_ms(fabric(0, **network), "a-0", "b-0", count=200))
+
+    with ThreadPoolExecutor() as pool:
+        times, steady = pool.map(measure, [dict(rtt_ms=2, jitter_ms=10), dict(rtt_ms=7)])
     assert 2 <= times[0] < 5 and times[-1] > 9
-    assert statistics.median(times) == pytest.approx(7.3, abs=1)
+    assert statistics.median(times) == pytest.approx(statistics.median(steady), abs=1)
 
 
 @needs_root

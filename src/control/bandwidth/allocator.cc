@@ -255,8 +255,11 @@ BandwidthAllocator::DrainPart BandwidthAllocator::drain_part(const Host& host) c
     const size_t hosts = drain->hosts.size() + hosts_making_room_for(*drain);
     part.cap = lower(part.cap, {whole.bytes_per_s / static_cast<double>(hosts)});
   }
-  // Nothing withdraws a part, so it ends with the cap that it was of.
-  if (!is_capped && part.as_of <= context_.fleet.caught_up()) part.cap = {};
+  if (is_capped || !part.cap.known() || part.as_of > context_.fleet.caught_up()) return part;
+  // Nothing withdraws a part, so it ends with the cap that it was of. But a move that makes room can outlast its link
+  // to the drain, as when its host is cordoned.
+  const auto makes_room = [&](const Vm* vm) { return move_that_makes_room(*vm, host, context_.fleet) != nullptr; };
+  if (std::ranges::none_of(host.vms, makes_room)) part.cap = {};
   return part;
 }
 

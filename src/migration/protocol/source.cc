@@ -301,6 +301,7 @@ void Source::on_trouble(const vm::Event& event, Actions& actions) {
       devices.empty() ? v1::REASON_PEER_LOST : v1::REASON_DEVICE, event.has_hung() ? Retry::kUseless : Retry::kMayHelp,
       "on the source, " + what,
       devices.empty() ? "" : fmt::format("check that device on {}, and migrate once it answers", host_.name.value));
+  ending.set_blameless(devices.empty());
   end(blaming(std::move(ending), devices), actions);
 }
 
