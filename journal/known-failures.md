@@ -49,7 +49,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | **Security** | | |
 | An escaped guest gets all that the agent has | Fixed where the kernel has Landlock; otherwise open | [Confinement](bugs/qemu-has-all-the-agents-files.md), and [what is left](bugs/qemu-is-unconfined-without-landlock.md) |
 | A host can forge claims and beats, and write any disk | Open; no fix tried | The storage would have to tell hosts apart |
-| A local account's locks keep an agent out, or delay it | Fixed; open, with no test, where it cannot see earlier processes | [Locks](bugs/local-user-keeps-a-changed-agent-out.md) |
+| A local account's locks keep an agent out, or delay it | Fixed; open where it cannot see earlier processes | [Locks](bugs/local-user-keeps-a-changed-agent-out.md) |
 | After a restore, a revoked certificate gets in | Impossible | Every holder of the revocation is lost or away |
 | A host seizes a record in a restore, or lies about room | Open; no fix tried | [security.md](../docs/security.md#not-covered) |
 | A stolen member's certificate; the command line knows no revocation | Open; no fix built | [The second has a test](bugs/command-line-knows-no-revocation.md) |

@@ -9,7 +9,7 @@ Found by an independent check of the record of clients' requests.
 **Fix.** An attempt is not held against it if the source's process died, or if the VM is being stopped or deleted.
 
 An independent test of that fix found the same when only the source's QEMU died. The source's own report of that is now excused too, but it is a race, and **stays open**:
-the attempt may first be ended in another way, which names no culprit. To excuse one of those as well left 1 run of 8 failing, and would have excused some silent destinations, so it was not kept.
+the destination may report the source's abort first, which does not carry the excuse, or the source may have lost track of the attempt. To excuse the second as well left 1 run of 8 failing, and would have excused some silent destinations, so it was not kept.
 
 **Tests.** The script of this name, and `crashed-qemu-gets-a-sound-host-avoided`, which is expected to fail.
 
