@@ -13,4 +13,4 @@ and no pause is counted. If the storage fails once and then hangs, that has no b
 
 The fix that caused this stays, since lost data is worse than a guest that stands still while its disk is away.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, which is expected to fail. Its guest has an unsynced write. One that has synced, but wrote in the last 10 s, freezes too.

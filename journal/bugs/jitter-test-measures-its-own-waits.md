@@ -11,4 +11,5 @@ Each loop needs a session of its own to show this, since the kernel shares proce
 **Second cause.** The figure of 7.3 allowed 0.3 ms for the machine's own delay. A steady path of 7 ms showed that to be 0.5 to 0.9 ms on this virtual machine.
 
 **Fix.** The median is now held against that of such a path, which is measured at the same time. The tolerance, counts and seed are the same, and the test before it holds a steady path to its setting.
+An independent reader noted that nothing then bounded the median itself, so the steady one must be under 9.5 ms. In that respect the test is looser than its old 8.3, which this machine does not always meet.
 In 12 runs the two medians differed by 0.23 ms at most.

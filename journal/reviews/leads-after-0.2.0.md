@@ -20,7 +20,8 @@ No cut by Baton reached a fence, probably because the recorder kills a hung host
 - `vm_restarted` was logged for a VM that had never run, when its agent was killed just after it was allowed to boot.
 - A legacy source under a cap failed five attempts with `legacy_regrowth`. A writer beside a livelocking guest on one host failed as `stalled` in 1 move of 8.
 - `RestartVm` went unanswered for 10 s on slow storage. A repeated `rollout start` with its hosts in another order was refused.
-- In a `--config` file, `rack = []` selected every host, and `at-once = 0` counted as given.
+- In a `--config` file, `rack = []` selected every host, and `at-once = 0` counted as given. `host label --set` accepts curly quotes.
+- A drain starts another migration of a hung QEMU before an operator can cancel the last and restart the guest. The manual says to pause the drain, but the refusal does not.
 - A link that was reset as the source's process was killed gave a false `protocol_error`. It did not recur in 150 moves with such a reset and kill, and reading the code found no cause.
 - 5 of 43 faulted handovers rebooted a guest whose source was unharmed. Each killed the destination 3 to 6 ms after the grant, which fits [the time between its claim and its run](../claiming-before-running.md). None was traced.
 - A guest that wrote after its mount had died was paused eight times.

@@ -227,6 +227,7 @@ def test_jitter_adds_up_to_so_much_to_a_round_trip(isolated):
     with ThreadPoolExecutor() as pool:
         times, steady = pool.map(measure, [dict(rtt_ms=2, jitter_ms=10), dict(rtt_ms=7)])
     assert 2 <= times[0] < 5 and times[-1] > 9
+    assert 7 <= statistics.median(steady) < 9.5
     assert statistics.median(times) == pytest.approx(statistics.median(steady), abs=1)
 
 

@@ -167,12 +167,8 @@ bool Scheduler::on_received(Time now, LinkId link, const peer::Received& receive
     Outflow& outflow = entry->outflow;
     if (!chunk.padding) outflow.on_landed(received.channel());
     if (chunk.reserved && uses_reservation(*entry)) {
-      const bool met_cap = cap_.open_at() > chunk.sent_at;
-      const bool at_full_speed = now - chunk.sent_at > path.planned_trip() || met_cap;
-      // A cap leaves the link idle between chunks. On a long path one is in flight all the same, which is not its work.
-      const Duration trip = met_cap ? std::min(path.least_trip(), now - chunk.sent_at) : Duration{};
-      const Time busy_since = chunk.sent_at + std::max(trip - tuning_.slack, Duration::zero());
-      reservation_.on_delivered(now, busy_since, chunk.bytes, path.idle_trip(), at_full_speed);
+      const bool at_full_speed = now - chunk.sent_at > path.planned_trip() || cap_.open_at() > chunk.sent_at;
+      reservation_.on_delivered(now, chunk.sent_at, chunk.bytes, path.idle_trip(), at_full_speed);
       if (const auto rate = reservation_.measured()) routes_.at(link).reserved_rate = *rate;
     }
     if (outflow.demand().to_the_end || chunk.reserved || !outflow.has_work(Scope::kEverything)) {

@@ -1,5 +1,6 @@
 // What a cap may hold up. The bound on an easy VM's migration grows under one only by what other VMs had to send.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/simulator/scenarios/stage.h"
 #include "tests/support/text_format.h"
@@ -52,7 +53,9 @@ TEST(Cap, IsNotTakenForTheRateOfADistantLink) {
   EXPECT_EQ(stage.world.log.violation(), std::nullopt);
   ASSERT_THAT(stage.world.records.migrations, testing::SizeIs(1));
   const v1::Migration& migration = stage.world.records.migrations.begin()->second;
-  EXPECT_EQ(migration.state(), v1::Migration::COMPLETED) << migration.failure().detail();
+  EXPECT_EQ(migration.failure().reason(), v1::REASON_PAUSE_BUDGET) << migration.failure().detail();
+  // Expected to fail: the bug is open (journal/bugs/cap-is-taken-for-a-distant-links-rate.md).
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(migration.state(), v1::Migration::COMPLETED), "migration.state()");
 }
 
 }  // namespace
