@@ -15,6 +15,10 @@ probable overload, or three new rules that were wrong and were corrected.
 since fixed. Of the eight others, one broke a wrong rule, one showed bugs of 0.2.0, one had a needless `vm_restarted`, and five were of new mixes that the rules cannot judge. In those, every lost write followed a `vm recover`.
 No cut by Baton reached a fence, probably because the recorder kills a hung host's agent first, which wakes its guests.
 
+18 more on f59ee024 (seeds 920001 to 920018), of all 11 mixes, lost no write, ran no VM twice and found no new bug. 13 were clean. Four had a rollout, which moved 20 real and 105 simulated guests through 16 fences.
+Two of those did not end, because operators had left obstacles, which the rule ignores. A third broke a wrong rule. One run had a real guest pause for 106 ms of 100, at a load of 100, and one had 0.2.0's raw log lines.
+At least 12 timeouts of `RestartVm` were not traced. The only later change of the programs undid [a fix of caps](../bugs/cap-is-taken-for-a-distant-links-rate.md).
+
 ## Seen once
 
 - `vm_restarted` was logged for a VM that had never run, when its agent was killed just after it was allowed to boot.

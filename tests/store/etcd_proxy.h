@@ -35,7 +35,7 @@ class EtcdProxy : etcdserverpb::KV::Service, etcdserverpb::Maintenance::Service,
 
   grpc::Status Range(Context* context, const etcdserverpb::RangeRequest* request,
                      etcdserverpb::RangeResponse* response) override {
-    const grpc::Status status = etcdserverpb::KV::Stub{etcd_}.Range(onward(context).get(), *request, response);
+    grpc::Status status = etcdserverpb::KV::Stub{etcd_}.Range(onward(context).get(), *request, response);
     if (follows_with_a_bad_copy && !response->kvs().empty()) response->mutable_kvs()->DeleteSubrange(0, 1);
     return status;
   }
@@ -48,8 +48,7 @@ class EtcdProxy : etcdserverpb::KV::Service, etcdserverpb::Maintenance::Service,
   grpc::Status Status(Context* context, const etcdserverpb::StatusRequest* request,
                       etcdserverpb::StatusResponse* response) override {
     if (denies_status) return {grpc::StatusCode::PERMISSION_DENIED, "etcdserver: permission denied"};
-    const grpc::Status status =
-        etcdserverpb::Maintenance::Stub{etcd_}.Status(onward(context).get(), *request, response);
+    grpc::Status status = etcdserverpb::Maintenance::Stub{etcd_}.Status(onward(context).get(), *request, response);
     if (follows_with_a_bad_copy) response->mutable_header()->set_member_id(response->leader() + 1);
     return status;
   }
