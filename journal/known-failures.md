@@ -7,11 +7,11 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | --- | --- | --- |
 | **Double runs and lost data** | | |
 | A real guest reboots if its destination dies before the grant | Fixed; open between the claim and the run | [claiming-before-running](claiming-before-running.md) |
-| A VM on an agent of 0.1.0 has no claim | Impossible | That program leaves no evidence outside the record |
+| A VM on an agent of 0.1.0 has no claim | Retired | That agent is [refused](retiring-old-programs.md) |
 | A copy whose claim is refused runs on | Fixed once its agent reads the claim; otherwise impossible | [It is paused](bugs/refused-copy-runs-on.md), but [not with no agent](bugs/falsely-fenced-guest-writes-its-disk.md) |
 | A rollback revives a corrected adoption | Impossible | The correction is a change since the backup. Claims prevent the double run |
 | An unseen rollback starts an old journal | Fixed by a refusal, unless no write was marked | [Marks](bugs/unseen-rollback-starts-an-old-journal.md) |
-| With repeated epochs, a hidden paused copy resumes | Fixed for processes that began after the upgrade | [First tokens](bugs/hidden-paused-copy-resumes.md) |
+| With repeated epochs, a hidden paused copy resumes | Fixed; older processes are [refused](retiring-old-programs.md) | [First tokens](bugs/hidden-paused-copy-resumes.md) |
 | Zeros pass for the torn end of a lone member's log | Fixed | [Within the log](bugs/store-of-one-cuts-its-log.md), and [at its end](bugs/zeros-end-a-lone-members-log.md) |
 | The store's checks miss a bad erasure or a lost write | Two ways fixed, and two open | [A short copy](bugs/short-copy-passes-a-disk-that-missed-the-commit.md), [an unchecked disk](bugs/paused-supervisors-disk-founds-without-a-write.md), [a lagging member](bugs/lagging-member-answers-from-a-bad-copy.md) |
 | Controllers of 0.1.0 displace a put; old damage gets a checksum | Impossible | Those are the old programs' writes, which have no checksum |

@@ -11,3 +11,5 @@ The other processes that outlive their parents already ignore or block it: simul
 
 **What is left.** A QEMU that 0.2.0 started is at risk once, as the agent that started it exits. No newer program has any part in that.
 `upgrade-kills-a-frozen-guest` shows it, and is expected to fail.
+
+**Since 0.4.0** the older program is [refused](../retiring-old-programs.md), and the tests that ran it are gone.

@@ -15,3 +15,5 @@ whenever the newest claim of the record's lineage leaves it out. An operator can
 **Tests.** `ClaimantTest.AHiddenPausedCopy…`, `HiddenPausedCopy.*` and `ClaimedHandover.APausedCopyResumesOnlyIf…`. No script shows it on real processes.
 
 **Cost.** One more field in a claim and in a process's identity. Older programs ignore both.
+
+**Since 0.4.0** the older program is [refused](../retiring-old-programs.md), and the tests that ran it are gone.

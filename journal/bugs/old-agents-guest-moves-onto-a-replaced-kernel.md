@@ -6,3 +6,5 @@
 one that was installed before. To refuse both would keep every such guest on its old host. Upgrading that host's agent, which stops no guest, ends it.
 
 **Test.** `test_a_guest_under_an_agent_of_the_last_release_does_not_move_onto_another_kernel`, which is expected to fail.
+
+**Since 0.4.0** the older program is [refused](../retiring-old-programs.md), and the tests that ran it are gone.

@@ -8,3 +8,5 @@ Found by an independent test of the upgrade.
 **Fix.** The call is refused for such an agent. An order that a controller of 0.2.0 has stored is withdrawn before the host's next run is registered.
 
 **Test.** The script of this name, and `tests/cli/test_restarts_and_upgrades.py`.
+
+**Since 0.4.0** the older program is [refused](../retiring-old-programs.md), and the tests that ran it are gone.

@@ -10,3 +10,5 @@ thread once it runs on its destination.
 
 **Test.** `guest-from-before-the-upgrade-arrives-on-another-disk`, `upgraded-guests-images-are-given-to-another`, and `tests/qemu/test_images.py`.
 That has one expected failure: an old guest's kernel that is replaced by a file which existed before the guest started.
+
+**Since 0.4.0** the older program is [refused](../retiring-old-programs.md), and the tests that ran it are gone.

@@ -71,6 +71,8 @@ class Controller {
   // A session begins with a Hello, which is its first message unless it has stood by. The caller has checked that the
   // host is who it says.
   void on_host_message(SessionId session, const cluster::HostMessage& message);
+  // The caller has turned the Hello away, after checking who sent it. The host's view then says why.
+  void on_hello_refused(const cluster::Hello& hello, std::string_view why);
   void on_host_lost(SessionId session);
   void on_gossip(const cluster::Gossip& gossip);
 

@@ -57,7 +57,7 @@ bool RestartCheck::needs_listed_runs(const cluster::Challenge& challenge) const 
 std::string RestartCheck::scope_to_search(const cluster::Challenge& challenge) const {
   std::string scope = machine_.describe().process_scope();
   if (!needs_listed_runs(challenge)) return join_scopes(scope, challenge.machine().process_scope());
-  // An agent of version 0.1 lists no run.
+  // The run may not have reached the storage's list.
   bool is_up_to_date = false;
   for (const claims::Runs::Run& run : listed_runs_.open()) {
     is_up_to_date |= run.run() >= challenge.run();

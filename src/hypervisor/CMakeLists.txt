@@ -19,5 +19,5 @@ endif()
 
 baton_library(baton_process_hypervisor
   SOURCES client/mapped_state.cc client/process_hypervisor.cc client/process_locks.cc client/reservations.cc
-          client/shared_dirty_log.cc client/vm_process.cc
+          client/shared_dirty_log.cc client/unsupported_vms.cc client/vm_process.cc
   USES baton_vm_link Boost::boost xxhash protobuf::libprotobuf)

@@ -3,8 +3,7 @@ baton_library(baton_qemu_settings SOURCES settings/settings.cc USES baton_base b
 
 # An agent asks QEMU what it can do.
 baton_library(baton_qemu_probe
-  SOURCES process/confinement.cc machine/image_file.cc process/launch.cc machine/monitor.cc machine/old_process.cc
-          machine/probe.cc
+  SOURCES process/confinement.cc machine/image_file.cc process/launch.cc machine/monitor.cc machine/probe.cc
   USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json)
 
 baton_library(baton_qemu

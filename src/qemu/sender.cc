@@ -43,7 +43,6 @@ void Sender::watch(hypervisor::Poller& poller) const {
 }
 
 void Sender::on_wake() {
-  if (machine_.running() && !std::exchange(has_run_, true)) machine_.images().record_arrival();
   if (std::optional<NameCheck::Result> result = name_check_ ? name_check_->take_result() : std::nullopt) {
     images_ = *std::move(result);
     name_check_.reset();

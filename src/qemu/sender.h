@@ -80,7 +80,6 @@ class Sender final : public handover::Sender {
   std::optional<FlushAhead> flush_ahead_;
   // From prepare_to_stop() until the pause is called off or undone.
   bool pausing_ = false;
-  bool has_run_ = false;
   // This is closed once the stream has ended.
   Descriptor socket_;
   std::optional<PendingRead> read_;

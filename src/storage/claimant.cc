@@ -14,6 +14,7 @@ constexpr Duration kSlowAfter = 5s;
 // While it keeps checking. A small VM, which a second read would slow, has moved by then.
 constexpr Duration kReadAgainAfter = 1s;
 
+// Claims that were written before 0.3.0 have none.
 bool have_first_tokens(const Holder& one, const Holder& other) {
   return one.first_token() != 0 && other.first_token() != 0;
 }
@@ -192,17 +193,10 @@ bool Claimant::is_met() const {
   return need_ == Need::kShare ? shares_with(successor_) : holds_alone() || stale_;
 }
 
-// An earlier run named an adopted process by another token. But a store that went back gives an epoch out again, so
-// without first tokens nothing tells that process from a twin which that run may still have.
+// An earlier run named an adopted process by another token.
 bool Claimant::stands_for(const Holder& holder, const Holder& process, bool adopted) const {
   return is_same_holder(holder, process) ||
          (adopted && is_same_copy(holder, process) && registry_.answers_for(vm_, holder));
-}
-
-// If its end is written it is one, since this process lives. An operator who adopts a copy has chosen between them.
-bool Claimant::may_be_twin(const Holder& holder) const {
-  return resumes() && adopted_ && looks_alike(holder, *process_) && !have_first_tokens(holder, *process_) &&
-         holder.lineage() == successor_.lineage();
 }
 
 // For a holder other than the present process.
@@ -323,7 +317,6 @@ void Claimant::read_end(const Holder& holder) {
   const auto on_end = [this, asked = question_, holder](const Result& result) {
     if (asked != question_) return;
     if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
-    stale_ |= result.status == Status::kOk && may_be_twin(holder);
     if (claims::End& end = ends_read_[holder.token()]; !from_text(result.content, end)) end.Clear();
   };
   registry_.storage().read(end_file(vm_, holder), then(on_end));
@@ -363,14 +356,9 @@ bool Claimant::may_resume() {
   const auto is_this_copy = [this](const Holder& holder) { return looks_alike(holder, *process_); };
   const bool named = std::ranges::any_of(newest_.holders(), is_this_copy);
   for (const Holder& other : newest_.holders()) {
-    if (may_be_twin(other) && !ends_read_.contains(other.token())) {
-      read_end(other);
-      return false;
-    }
     if (is_this_copy(other) || (named && other.claims_first())) continue;
-    // A copy with a first token has been named, so a claim that leaves it out is a later one, whatever its epoch.
-    const bool is_later = process_->first_token() != 0 || other.epoch() >= successor_.epoch();
-    const bool follows = other.lineage() == successor_.lineage() && is_later;
+    // This copy has been named, so a claim that leaves it out is a later one, whatever its epoch.
+    const bool follows = other.lineage() == successor_.lineage();
     if (need_ == Need::kResume && (named || !follows)) continue;
     // A restore may have given the record another lineage since the handover.
     const bool is_related = named || follows || other.lineage() == process_->lineage();

@@ -115,7 +115,6 @@ class Claimant {
   bool names(const claims::Holder& holder) const;
   bool is_process(const claims::Holder& holder) const { return stands_for(holder, *process_, adopted_); }
   bool stands_for(const claims::Holder& holder, const claims::Holder& process, bool adopted) const;
-  bool may_be_twin(const claims::Holder& holder) const;
   const claims::Claim& inquired_claim() const { return earlier_ ? earlier_->claim : newest_; }
   uint64_t number_to_read_back() const;
   const claims::Holder* with_unread_end() const;

@@ -22,7 +22,7 @@ def status_of(connection, path, request=b""):
 
 def hello(name):
     spec = {"name": name, "rack": "r", "peer_address": "127.0.0.1:1"}
-    return generated("cluster").HostMessage(hello={"spec": spec | {"version": "0.2.0"}}).SerializeToString()
+    return generated("cluster").HostMessage(hello={"spec": spec | {"version": "0.3.0"}}).SerializeToString()
 
 
 def test_a_viewer_may_read_everything_and_change_nothing(shared_cluster):

@@ -5,11 +5,10 @@ import shutil
 import signal
 from pathlib import Path
 
-import pytest
 
 from support.api import Api
 from support.cluster import PROGRAMS, SMALL, eventually
-from support.releases import EACH_RELEASE
+from support.releases import LAST_RELEASE, needs_release, programs_of
 
 BUSY = (*SMALL, "--dirty", "1MiB/s", "--devices", 2, "--load", "5ms", "--regrow", "64KiB", "--regrow-times", 1)
 
@@ -49,8 +48,10 @@ def test_a_vm_needs_a_host_with_its_backend(shared_cluster):
     assert "--dirty" in shared_cluster.run("vm", "create", "other", "--backend", "other", *BUSY, status=2).stderr
 
 
-@pytest.mark.parametrize("released", EACH_RELEASE)
-def test_a_vm_process_of_an_earlier_release_runs_on_under_this_agent_and_migrates(cluster, tmp_path, released):
+@needs_release(LAST_RELEASE)
+def test_a_vm_process_of_an_earlier_release_runs_on_under_this_agent_and_migrates(cluster, tmp_path):
+    released = programs_of(LAST_RELEASE)
+
     def run_agent_from(folder):
         cluster.kill("host-0", signal.SIGTERM)
         state = json.loads((cluster.dir / "cluster.json").read_text())

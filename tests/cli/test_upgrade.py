@@ -1,14 +1,13 @@
-"""A running cluster of each earlier release, upgraded as the changelog says while its guests write."""
+"""A running cluster of the last release, upgraded as the changelog says while its guests write."""
 
 import contextlib
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from support.cluster import SMALL, Cluster, eventually
-from support.releases import EACH_RELEASE
-from support.upgrade import command_line_of, upgrade_control_plane, upgrade_host
+from support.releases import LAST_RELEASE, needs_release, programs_of
+from support.upgrade import command_line_of, upgrade, upgrade_host, upgrade_store
 
 HOSTS = ("host-0", "host-1", "host-2")
 VMS = ("db-0", "db-1", "db-2")
@@ -32,8 +31,9 @@ def keep_writing(cluster, vm, stop):
             return confirmed
 
 
-@pytest.mark.parametrize("released", EACH_RELEASE)
-def test_no_vm_restarts_or_loses_a_write(released):
+@needs_release(LAST_RELEASE)
+def test_no_vm_restarts_or_loses_a_write():
+    released = programs_of(LAST_RELEASE)
     stop = threading.Event()
     with contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
         with command_line_of(released):
@@ -43,12 +43,19 @@ def test_no_vm_restarts_or_loses_a_write(released):
             epochs = {vm: int(cluster.json("vm", "show", vm)["epoch"]) for vm in VMS}
         writers = {vm: pool.submit(keep_writing, cluster, vm, stop) for vm in VMS}
 
-        def move(vm, to):
-            cluster.run("migrate", vm, "--to", to, "--pause-budget", "5s")
+        def move(vm, to, *flags):
+            cluster.run(*flags, "migrate", vm, "--to", to, "--pause-budget", "5s")
             epochs[vm] += 1
 
         try:
-            upgrade_control_plane(cluster)
+            upgrade_store(cluster)
+            upgrade(cluster, "controller-0", until="serving")
+            new, old = (("--controllers", each, "--certs", cluster.operator) for each in cluster.controllers)
+            # The new command line with the old controller, and the other way round.
+            move("db-0", "host-1", *old)
+            with command_line_of(released):
+                move("db-0", "host-0", *new)
+            upgrade(cluster, "controller-1", until="serving")
             upgrade_host(cluster, "host-0")
             # To an old agent, between two, and from one.
             for to in ("host-1", "host-2", "host-0"):

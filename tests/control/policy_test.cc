@@ -122,17 +122,6 @@ TEST_F(PolicyTest, AnImpossiblePolicyChangesNothing) {
   EXPECT_FALSE(shown("vm").has_policy());
 }
 
-TEST_F(PolicyTest, ItIsRefusedWhileAControllerOfAnEarlierVersionRuns) {
-  add_hosts(1);
-  cluster::MemberRecord old;
-  old.set_address("old");
-  for (int beat = 0; beat < 3; ++beat, wait(300ms))
-    store.write({.puts = {{keys::kMember + "old", old.SerializeAsString()}}});
-  EXPECT_THAT(std::string(create("vm", "priority: 1").message()), HasSubstr("controller old is of an earlier version"));
-  wait(10s);
-  EXPECT_TRUE(create("vm", "priority: 1").ok());
-}
-
 TEST_F(PolicyTest, ALateChangeDoesNotUndoALaterOne) {
   add_hosts(1);
   add_vm("vm", "h0");

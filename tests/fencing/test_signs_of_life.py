@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from support.cluster import SMALL, baton, eventually
-from support.releases import needs_release, programs_of
+from support.releases import LAST_RELEASE, needs_release, programs_of
 
 NOTICE_MS = 240_000
 
@@ -142,10 +142,10 @@ def test_a_machine_that_boots_under_another_name_is_not_cut_under_the_old_one(si
     assert "its machine is now host renamed" in cluster.run("fencing", "show").stdout and not site.cuts
 
 
-@needs_release("0ce8a3db")
+@needs_release(LAST_RELEASE)
 def test_a_baton_beat_that_has_outlived_an_upgrade_keeps_the_notice_of_a_reboot(site):
     cluster = site.cluster
-    current = site.restart_from("host-0", programs_of("0ce8a3db"))
+    current = site.restart_from("host-0", programs_of(LAST_RELEASE))
     cluster.run("up")
     site.give("host-0", site.outlet("host-0"))
     site.create_vm("host-0")

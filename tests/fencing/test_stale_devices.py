@@ -1,7 +1,7 @@
 """Devices that a host had before its removal, or in a backup, are not used."""
 
 from support.cluster import eventually
-from support.releases import needs_release, programs_of
+from support.releases import LAST_RELEASE, TOO_OLD, needs_release, programs_of
 from support.store import restore
 
 
@@ -43,10 +43,14 @@ def test_a_restore_does_not_bring_back_a_wrong_outlet_or_a_higher_limit(site, tm
     assert site.cuts == ["host-0"] and cluster.read("web", 1) == 11
 
 
-@needs_release("0ce8a3db")
+@needs_release(TOO_OLD)
+@needs_release(LAST_RELEASE)
 def test_an_upgrade_does_not_believe_a_check_from_before_the_host_was_cabled_anew(site):
     cluster = site.cluster
-    current = site.restart_from("controller-0", programs_of("0ce8a3db"))
+    # Both controllers serve these agents.
+    for host in cluster.json("host", "list"):
+        site.restart_from(host["spec"]["name"], programs_of(LAST_RELEASE))
+    current = site.restart_from("controller-0", programs_of(TOO_OLD))
     cluster.run("fencing", "set", "--wait", "1h", "--timeout", "2m")
     site.give("host-0", site.outlet("host-0"))
     site.create_vm("host-0")

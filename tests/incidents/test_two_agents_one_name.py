@@ -231,7 +231,9 @@ def test_an_agent_that_is_given_another_hosts_run_directory_does_not_take_its_vm
     assert cluster.vm_processes() == processes
 
 
-@pytest.mark.parametrize("version, advice", [("", "older than version 0.1"), ("99.0.0", "upgrade the controllers")])
+@pytest.mark.parametrize(
+    "version, advice", [("0.2.0", "older than version 0.3"), ("99.0.0", "upgrade the controllers")]
+)
 def test_an_agent_that_is_too_old_or_too_new_is_told_so(cluster, version, advice):
     with RogueHost(cluster, "host-0", answers_challenges=False, version=version) as stranger:
         assert not stranger.welcome and advice in stranger.refusal

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from support.cluster import PROGRAMS, eventually
 from support.real_guests import Guest, fill_with_images, qemu_img
-from support.releases import needs_release, programs_of
+from support.releases import LAST_RELEASE, needs_release, programs_of
 
 PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
 EVERY_KIND = ("--kernel", "kernel", "--initrd", "initrd", "--disk", "db.raw", "--disk", "shared.raw,readonly")
@@ -144,38 +144,17 @@ def run_agent_as(cluster, host, *words):
     cluster.start(host)
 
 
-@needs_release("0ce8a3db")
+@needs_release(LAST_RELEASE)
 @pytest.mark.parametrize("name", ["db.raw", "shared.raw", "kernel"])
 def test_a_guest_of_the_last_release_moves_only_onto_its_own_disks(cluster, images, name):
-    run_agent_as(cluster, "host-0", programs_of("0ce8a3db") / "baton-host")
+    run_agent_as(cluster, "host-0", programs_of(LAST_RELEASE) / "baton-host")
     create(cluster, "db", *EVERY_KIND)
     run_agent_as(cluster, "host-0", PROGRAMS / "baton-host")
     kept = replace_with_a_copy(images / name)
     await_refusal_by_host_1(cluster, "db")
     kept.rename(images / name)
     cluster.run("migrate", "db", *PATIENT)
-    eventually((images / "shared.raw.readers/db").exists, "the guest to be recorded as a reader")
     cluster.run("vm", "restart", "db")
-
-
-@needs_release("0ce8a3db")
-@pytest.mark.parametrize("name", ["kernel", "initrd"])
-def test_a_guest_of_the_last_release_does_not_move_onto_an_older_file_with_other_contents(cluster, images, name):
-    (images / "next").write_bytes((images / name).read_bytes() + b"another build")
-    run_agent_as(cluster, "host-0", programs_of("0ce8a3db") / "baton-host")
-    create(cluster, "db", *EVERY_KIND)
-    run_agent_as(cluster, "host-0", PROGRAMS / "baton-host")
-    (images / "next").rename(images / name)
-    await_refusal_by_host_1(cluster, "db")
-
-
-@needs_release("0ce8a3db")
-@pytest.mark.xfail(reason="a host of that release tells its destination nothing about the guest's files")
-def test_a_guest_under_an_agent_of_the_last_release_does_not_move_onto_another_kernel(cluster, images):
-    run_agent_as(cluster, "host-0", programs_of("0ce8a3db") / "baton-host")
-    create(cluster, "db", *EVERY_KIND)
-    replace_with_a_copy(images / "kernel")
-    await_refusal_by_host_1(cluster, "db")
 
 
 def moved_with_a_link_left(old, new):
@@ -209,7 +188,7 @@ def test_a_renamed_disk_stays_its_guests_without_times_of_creation_or_extended_a
         subprocess.run(["umount", "--lazy", tmp_path / "mount"], check=True)
 
 
-def test_an_owner_link_of_the_last_release_covers_hard_links_and_still_lets_its_guest_start(cluster, images):
+def test_an_owner_link_of_0_2_0_covers_hard_links_and_still_lets_its_guest_start(cluster, images):
     (images / "db.raw.owner").symlink_to("db")
     (images / "backup").mkdir()
     os.link(images / "db.raw", images / "backup/db.raw")

@@ -1,4 +1,4 @@
-"""A running cluster of 0.2.0 with real guests, disks, claims and a power device, and its backup, under these programs."""
+"""An earlier release's cluster with real guests, disks, claims and a power device, and its backup, under these programs."""
 
 import contextlib
 import types
@@ -7,23 +7,27 @@ import pytest
 from reproductions.rig.powered_site import Site
 from support.cluster import SMALL, eventually
 from support.real_guests import Guest, fill_with_images, qemu_img
-from support.releases import needs_release, programs_of
+from support.releases import LAST_RELEASE, TOO_OLD, needs_release, programs_of
 from support.store import restore
-from support.upgrade import command_line_of, upgrade_control_plane, upgrade_host
+from support.upgrade import command_line_of, install, upgrade_control_plane, upgrade_host
 
-RELEASE = "0ce8a3db"
 HOSTS = ("host-0", "host-1", "host-2")
 PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
 
-pytestmark = needs_release(RELEASE)
+pytestmark = needs_release(LAST_RELEASE)
 
 
 @pytest.fixture
-def old(tmp_path):
+def release():
+    return LAST_RELEASE
+
+
+@pytest.fixture
+def old(tmp_path, release):
     """Each host has a simulated VM. host-0 has a power device, and three real guests with a disk each, one stopped."""
     images = fill_with_images(tmp_path)
     with contextlib.ExitStack() as stack:
-        with command_line_of(programs_of(RELEASE)):
+        with command_line_of(programs_of(release)):
             site = stack.enter_context(Site("--images", images))
             site.add_power_panel(wait="1h")
             site.give("host-0", site.outlet("host-0"))
@@ -89,7 +93,7 @@ def test_guests_run_on_and_keep_their_disks_and_a_host_is_still_fenced_through_i
 
 def test_the_old_programs_backup_is_restored_while_the_guests_run(old, tmp_path):
     site = old.site
-    with command_line_of(programs_of(RELEASE)):
+    with command_line_of(programs_of(LAST_RELEASE)):
         site.run("cluster", "backup", tmp_path / "backup")
         listed = site.listing()
         [method] = site.json("host", "show", "host-0")["power"]["methods"]
@@ -112,4 +116,28 @@ def test_the_old_programs_backup_is_restored_while_the_guests_run(old, tmp_path)
     assert_disks_keep_their_owners(site)
     site.give("host-0", site.outlet("host-0"))
     site.run("fencing", "set", "--max-cuts", 5)
+    assert_every_write_outlives_a_cut_of_host_0(old)
+
+
+@needs_release(TOO_OLD)
+@pytest.mark.parametrize("release", [TOO_OLD])
+@pytest.mark.parametrize("from_backup", [False, True], ids=["disks", "backup"])
+def test_what_a_release_that_is_too_old_to_run_has_stored_opens_whole(old, tmp_path, from_backup):
+    site = old.site
+    with command_line_of(programs_of(TOO_OLD)):
+        site.run("cluster", "backup", tmp_path / "backup")
+        listed = site.listing()
+    for program in ("controller-0", *HOSTS, "store-0"):
+        site.crash(program)
+        install(site, program)
+    site.run("up")
+    if from_backup:
+        restore(site, tmp_path / "backup")
+        eventually(lambda: site.run("vm", "recover", "--all", status=None).returncode == 0, "the recovery")
+        site.give("host-0", site.outlet("host-0"))
+        site.run("fencing", "set", "--max-cuts", 5)
+
+    eventually(lambda: site.listing() == listed, "every VM to be listed as it was")
+    site.run("migrate", "moves", "--to", "host-1", *PATIENT)
+    assert_disks_keep_their_owners(site)
     assert_every_write_outlives_a_cut_of_host_0(old)

@@ -3,6 +3,11 @@
 import pytest
 from workload import REPOSITORY
 
+# 0.3.0, whose running cluster can be upgraded.
+LAST_RELEASE = "76e21036"
+# 0.2.0. Its programs are refused, and what they stored still opens.
+TOO_OLD = "0ce8a3db"
+
 
 def programs_of(commit):
     return REPOSITORY / "build/releases" / commit
@@ -14,9 +19,3 @@ def needs_release(commit):
         not (programs_of(commit) / "baton").exists(),
         reason=f"needs the programs of {commit}; scripts/build-releases builds them in a clone that has that commit",
     )
-
-
-# A test's parameter: the folder of each one's programs.
-EACH_RELEASE = [
-    pytest.param(programs_of(commit), id=commit, marks=needs_release(commit)) for commit in ("dec5fe2", "0ce8a3db")
-]

@@ -22,7 +22,7 @@ def monotonic_ms():
 
 
 class RogueHost(contextlib.AbstractContextManager):
-    def __init__(self, cluster, name, answers_challenges=True, seen=None, version="0.2.0"):
+    def __init__(self, cluster, name, answers_challenges=True, seen=None, version="0.3.0"):
         """With `seen`, a position of the store to show, it need not be welcomed."""
         if answers_challenges:
             # The controller hangs up on a Hello whose registration loses to its own write that the host is away.

@@ -17,33 +17,34 @@ def command_line_of(released):
         yield
 
 
-def upgrade(cluster, name, new_flag=(), *, until):
-    """`new_flag` is one with its value that the program now needs, and may already have."""
+def install(cluster, name, programs=PROGRAMS):
+    """Stops the program if it runs. It will next start from that folder."""
+    if cluster.program(name)["pid"] in cluster.processes(name):
+        cluster.kill(name, signal.SIGTERM)
+    edit_command(cluster, name, lambda old: [programs / Path(old[0]).name, *old[1:]])
 
-    def new_command(old):
-        return [PROGRAMS / Path(old[0]).name, *old[1:], *(new_flag if new_flag and new_flag[0] not in old else ())]
 
+def upgrade(cluster, name, programs=PROGRAMS, *, until):
     message = f'"message":"{until}"'
-    cluster.kill(name, signal.SIGTERM)
+    install(cluster, name, programs)
     before = logged(cluster, name, message)
-    edit_command(cluster, name, new_command)
     cluster.start_only(name)
     eventually(lambda: logged(cluster, name, message) > before, f"{name} to log {until}")
 
 
-def upgrade_control_plane(cluster):
+def upgrade_store(cluster, programs=PROGRAMS):
     for member in sorted(cluster.dir.glob("store-*")):
-        upgrade(cluster, member.name, until="serving")
+        upgrade(cluster, member.name, programs, until="serving")
+
+
+def upgrade_control_plane(cluster, programs=PROGRAMS):
+    upgrade_store(cluster, programs)
     for controller in sorted(cluster.dir.glob("controller-*")):
-        upgrade(cluster, controller.name, ("--state-dir", controller / "state"), until="serving")
-    # 0.1.0 had none.
-    if not (storage := cluster.dir / "storage").exists():
-        storage.mkdir()
-        cluster.run("storage", "create", storage, "--cluster-id", cluster.flag("controller-0", "--cluster-id"))
+        upgrade(cluster, controller.name, programs, until="serving")
 
 
-def upgrade_host(cluster, host):
+def upgrade_host(cluster, host, programs=PROGRAMS):
     """It must have VMs, whose processes must run on."""
     processes = cluster.vm_processes(host)
-    upgrade(cluster, host, ("--storage-dir", cluster.dir / "storage"), until="attached")
+    upgrade(cluster, host, programs, until="attached")
     assert processes and cluster.vm_processes(host) == processes

@@ -10,7 +10,7 @@ class Mix:
     requests: dict[str, float] = field(default_factory=dict)
     legacy_hosts: int = 2
     protocol_flips: float = 0  # The chance that an agent restarts with the other protocol.
-    old_hosts: int = 0  # These begin as 0.2.0, and are upgraded at some restart.
+    old_hosts: int = 0  # These begin as 0.3.0, and are upgraded at some restart.
     fuse: bool = False  # Each host has its own bindfs mount, so slow storage holds up guests' open disks too.
     one_rollout: bool = False  # Rollouts cover every host and are never cancelled, and the last must finish.
     ending: str = "restore"  # The method of Run that follows the storms.

@@ -11,27 +11,12 @@ struct RestartArguments {
   bool no_wait = false;
 };
 
-// For a controller that has yet to be upgraded, and does not say which process it ends. A repeat finds none.
-v1::EndedProcess process_with_etag(Client& client, const v1::RestartVmRequest& request) {
-  v1::EndedProcess process;
-  try {
-    const v1::Vm vm = client.get(&Stub::GetVm, request.name());
-    if (vm.etag() != request.etag()) return process;
-    process.set_host(vm.host());
-    process.set_epoch(vm.epoch());
-  } catch (const Error& error) {
-    if (error.exit() != Exit::kNotFound) throw;
-  }
-  return process;
-}
-
 void restart(Context& context, RestartArguments given) {
   v1::RestartVmRequest& request = given.request;
   request.set_etag(context.etag(request.name()));
   request.set_idempotency_key(context.idempotency_key());
-  const v1::EndedProcess seen = process_with_etag(context.client(), request);
   v1::Vm vm = context.client().call(&Stub::RestartVm, request);
-  const v1::EndedProcess ended = vm.has_ended() ? vm.ended() : seen;
+  const v1::EndedProcess ended = vm.ended();
   // A repeat may find that the VM has been elsewhere, and has come back.
   const bool was_over = is_running(vm) && vm.epoch() > ended.epoch() + 1;
   const auto is_settled = [&] {

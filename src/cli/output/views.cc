@@ -247,7 +247,7 @@ std::string blockers_of(const v1::Drain& drain) {
 }
 
 std::string version_of(const v1::HostSpec& spec) {
-  return spec.version().empty() ? "0.1.0" : spec.version() + "+" + spec.commit();
+  return spec.version().empty() ? "unknown" : spec.version() + "+" + spec.commit();
 }
 
 }  // namespace

@@ -198,9 +198,6 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
 
 absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequest& request) {
   Calls::Write write{.detail = request.earlier_journal() ? "from an earlier journal" : ""};
-  const bool hosts_heed_backup = std::ranges::all_of(
-      parts.context.fleet.hosts() | std::views::values,
-      [](const Host& host) { return !host.in_service() || host.record.heeds_backed_up_run() == host.record.run(); });
   for (const std::string& name : Names{request.names().begin(), request.names().end()}) {
     const Vm* vm = parts.context.fleet.vm(name);
     if (!vm) return no_such_vm(name, parts.context);
@@ -210,7 +207,7 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     const cluster::StorePosition& present = parts.context.store.position();
     if (!parts.context.is_current(record)) {
       const bool has_host = vm->owner->up() || parts.placement.choose(wish_to_recover(record, parts.context)).host;
-      migration::recover_from_backup(record, present, parts.context.new_id(), hosts_heed_backup && has_host);
+      migration::recover_from_backup(record, present, parts.context.new_id(), has_host);
     }
     if (const Host* host = new_name_of_owner(parts, *vm)) rename_owner(record, *host);
     record.set_timeline(present.timeline());

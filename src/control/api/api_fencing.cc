@@ -70,7 +70,7 @@ cluster::PowerRecord with_methods(const v1::SetPowerDevicesRequest::Host& given,
                                   const PowerTable& table, uint64_t generation) {
   cluster::PowerRecord record;
   record.set_generation(generation);
-  // Only checks that hold for this run are kept, and a planner of an earlier version would not name it.
+  // Only checks that hold for this run are kept.
   record.set_checked_run(host.record.run());
   record.set_read_off_in(table.of(host).record.read_off_in());
   record.set_firmware_uuid(host.record.machine().firmware_uuid());

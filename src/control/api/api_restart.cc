@@ -4,7 +4,6 @@
 #include "control/migrations/recovery.h"
 #include "control/parts.h"
 #include "control/placement/booking.h"
-#include "control/requests/agent_version.h"
 #include "control/requests/etags.h"
 #include "migration/ownership/record.h"
 
@@ -102,9 +101,6 @@ absl::Status check_restartable(const Parts& parts, const Vm& vm, bool elsewhere)
     return refused(
         "VM {0} is shutting down; wait for that, or `baton vm stop {0} --force`, and then `baton vm start {0}`",
         vm.name);
-  }
-  if (!restarts_vms(vm.owner->spec())) {
-    return refused("the agent of host {} is too old to restart a VM; upgrade it, which stops no VM", vm.owner->name);
   }
   if (const cluster::ClaimObstacle* obstacle = parts.reports.claim_obstacle(vm))
     return left_running(vm.name, obstacle->why());

@@ -80,11 +80,6 @@ absl::Status validate(const v1::VmPolicy& policy) {
 
 absl::Status set_policy(cluster::VmRecord& record, const v1::VmPolicy& policy, const Parts& parts) {
   const Context& context = parts.context;
-  for (const auto& [name, colleague] : parts.membership.colleagues()) {
-    const Member* member = colleague.live && policy.ByteSizeLong() > 0 ? find(context.fleet.members(), name) : nullptr;
-    if (member && !member->record.keeps_policies())
-      return refused("controller {} is of an earlier version, and would ignore the policy; upgrade it first", name);
-  }
   const Names& group = context.fleet.vms_in_group(policy.group());
   if (group.size() >= kLargestGroup && !group.contains(record.name()))
     return refused("group {} has {} VMs, which is the most; use another group", policy.group(), group.size());

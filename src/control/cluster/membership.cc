@@ -14,7 +14,7 @@ constexpr uint32_t kDeadAfterBeats = 8;
 // Sooner if its gossip has stopped too.
 constexpr uint32_t kDeadAndSilentAfterBeats = 4;
 // A controller that has died leaves at most a few writes on their way to the store. More show that it is alive.
-constexpr uint32_t kNameTakenAfterBeats = 8;
+constexpr uint32_t kAliveAfterBeats = 8;
 constexpr uint32_t kForgottenAfterBeats = 2000;
 // Hosts are sent only to a controller that has been heard this recently.
 constexpr Duration kJustHeard = 350ms;
@@ -22,6 +22,18 @@ constexpr Duration kOldestEcho = 10s;
 constexpr Duration kGossipLostAfter = 1s;
 // In one member record. Heartbeats that do not fit are dropped, and their hosts send more.
 constexpr size_t kMostReportBytes = 64 << 10;
+
+// 0.3.0 calls itself 0.2.0, so only what it can do tells the two apart.
+bool is_supported(const cluster::MemberRecord& record) {
+  return record.relays_storage_probes();
+}
+
+std::string refusal_of(const std::string& controller) {
+  return fmt::format(
+      "controller {} is older than version 0.3.0, the oldest that this one can run beside. Stop it, or upgrade the "
+      "whole cluster to 0.3.0 first, and then move or restart each VM once",
+      controller);
+}
 
 }  // namespace
 
@@ -110,6 +122,14 @@ std::string Membership::describe_shared_address() const {
   return "";
 }
 
+std::string Membership::describe_unsupported() const {
+  for (const auto& [name, colleague] : colleagues_) {
+    const Member* member = colleague.live ? find(context_.fleet.members(), name) : nullptr;
+    if (member && !is_supported(member->record)) return refusal_of(name);
+  }
+  return "";
+}
+
 void Membership::vouch_for(std::vector<std::string> guests) {
   if (!is_heard_by_all() && unsent_guests_.empty()) unsent_guests_ = std::move(guests);
 }
@@ -132,15 +152,25 @@ void Membership::on_member(const Member& member) {
     colleague.beats_missed = 0;
     colleague.overdue_at = 0;
     colleague.has_beaten = context_.fleet.ready();
+    check_version(member, colleague);
   }
   review_.ring_soon();
+}
+
+// This one gives way to a cluster that has not been upgraded far enough, but not to a stray that starts later.
+void Membership::check_version(const Member& member, Colleague& colleague) {
+  if (is_supported(member.record)) colleague.unsupported_beats = 0;
+  if (is_supported(member.record) || !colleague.has_beaten || ++colleague.unsupported_beats != kAliveAfterBeats) return;
+  if (started_ == 0 || member.record.started() < static_cast<uint64_t>(started_))
+    return context_.observer.on_cluster_too_old(refusal_of(member.name));
+  context_.observer.on_note("controller_too_old", member.name, refusal_of(member.name));
 }
 
 // Two controllers of one name would take the planner's role from each other for ever, and so stop cluster time.
 void Membership::check_name(const cluster::MemberRecord& record) {
   const bool older = std::pair{record.started(), record.instance()} <
                      std::pair{static_cast<uint64_t>(started_), context_.options.instance};
-  if (announced_ && older && ++beats_of_namesake_ == kNameTakenAfterBeats) {
+  if (announced_ && older && ++beats_of_namesake_ == kAliveAfterBeats) {
     context_.observer.on_name_taken(record.address());
   }
 }
@@ -164,6 +194,7 @@ void Membership::beat() {
   record.set_address(context_.options.address);
   record.set_started(started_);
   record.set_instance(context_.options.instance);
+  // Controllers of 0.3.0 look for both.
   record.set_keeps_policies(true);
   record.set_relays_storage_probes(true);
   size_t bytes = 0;

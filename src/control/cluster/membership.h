@@ -22,6 +22,8 @@ class Membership : public Fleet::Listener {
     Revision overdue_at = 0;
     // It has written its record since we read the store, which may hold that of one that is long dead.
     bool has_beaten = false;
+    // How often it has done so as a controller from before 0.3.0.
+    uint32_t unsupported_beats = 0;
     // From its latest gossip.
     Time heard = Time::min();
     bool healthy = false;
@@ -51,6 +53,8 @@ class Membership : public Fleet::Listener {
   size_t count_unreached() const;
   // Empty unless two live controllers advertise one address.
   std::string describe_shared_address() const;
+  // Empty unless a live controller is from before 0.3.0.
+  std::string describe_unsupported() const;
 
   const std::map<std::string, Colleague>& colleagues() const { return colleagues_; }
   size_t live() const { return live_.size(); }
@@ -73,6 +77,7 @@ class Membership : public Fleet::Listener {
   void on_member(const Member& member) override;
   void on_caught_up() override;
   void check_name(const cluster::MemberRecord& record);
+  void check_version(const Member& member, Colleague& colleague);
   void beat();
   void write_clock_reading();
   void review();

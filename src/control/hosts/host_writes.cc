@@ -4,7 +4,6 @@
 #include "control/hosts/labels.h"
 #include "control/hosts/unrecorded.h"
 #include "control/renaming/renaming.h"
-#include "control/requests/agent_version.h"
 #include "control/state/keys.h"
 #include "migration/ownership/record.h"
 
@@ -12,8 +11,6 @@ namespace baton::control {
 namespace {
 
 constexpr int kMostTries = 8;
-// Well within a stock etcd's limits on one transaction.
-constexpr size_t kMostWithdrawals = 16;
 constexpr int kInstancesKept = 8;
 // A run takes its forerunner off the shared storage's list within moments, unless that storage is down.
 constexpr int kEarlierRunsKept = 16;
@@ -35,20 +32,6 @@ uint64_t next_run(const cluster::HostRecord& record, Context& context) {
   if (record.run_timeline() == present.timeline()) return record.run() + 1;
   return std::max(record.run(), kRunsForEachGeneration * present.earlier_generations_size()) + 1 +
          context.new_id() % kLargestStepBetweenRuns;
-}
-
-// A controller of version 0.2.0 may have stored an order that the host's agent ignores. The next agent would obey it.
-store::Transaction withdrawal_of_ignored_restarts(const Host& host) {
-  store::Transaction transaction;
-  if (restarts_vms(host.spec())) return transaction;
-  for (const Vm* vm : host.vms) {
-    if (vm->owner != &host || !migration::is_to_restart(vm->record)) continue;
-    cluster::VmRecord record = vm->record;
-    migration::withdraw_restart(record);
-    swap_in(transaction, vm->record, vm->revision, record);
-    if (transaction.conditions.size() == kMostWithdrawals) break;
-  }
-  return transaction;
 }
 
 bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, Revision revision,
@@ -114,10 +97,6 @@ cluster::ControllerMessage superseded(bool fenced) {
 void HostWrites::register_run(const cluster::Hello& hello, const Host* former, std::function<void()> done) {
   const std::string& name = hello.spec().name();
   const Host* host = context_.fleet.host(name);
-  if (auto withdrawal = host ? withdrawal_of_ignored_restarts(*host) : store::Transaction{}; !withdrawal.puts.empty()) {
-    // The agent calls again.
-    return context_.commit(std::move(withdrawal), [done = std::move(done)](const store::Outcome&) { done(); });
-  }
   cluster::HostRecord record = host ? host->record : cluster::HostRecord{};
   *record.mutable_spec() = hello.spec();
   apply_label_changes(record);

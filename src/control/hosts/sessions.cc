@@ -225,7 +225,7 @@ void Sessions::admit(Session& session, bool may_register) {
   const cluster::Hello& hello = session.hello;
   const Host* host = context_.fleet.host(hello.spec().name());
   if (host && is_cut_pending(*host, context_)) {
-    refuse(session, *host, "a cut of its power may yet take effect. It is let in within two minutes");
+    refuse(hello, *host, "a cut of its power may yet take effect. It is let in within two minutes");
     return close(session);
   }
   const auto& instances = (host ? host->record : cluster::HostRecord::default_instance()).instances();
@@ -261,15 +261,15 @@ bool Sessions::may_replace(Session& session, const Host& host) {
   const bool contradicted = attached(host.name) && hello.machine().boot_id() != record.machine().boot_id();
   if (proven && !contradicted) return true;
   if (proven) {
-    refuse(session, host, "the host's agent is still connected. Give a clone a name and a certificate of its own");
+    refuse(hello, host, "the host's agent is still connected. Give a clone a name and a certificate of its own");
   } else if (answered && old_fence) {
-    refuse(session, host,
+    refuse(hello, host,
            "the host's fence is from before the store was restored, and another machine may have had the name since. "
            "If every other machine of this name is powered off, fence the host again");
   } else if (answered) {
-    refuse(session, host, hello.answer().obstacle());
+    refuse(hello, host, hello.answer().obstacle());
   } else if (!hello.has_machine()) {
-    refuse(session, host, "it cannot tell whether VMs of the last run are left. If that run is powered off, fence it");
+    refuse(hello, host, "it cannot tell whether VMs of the last run are left. If that run is powered off, fence it");
     close(session);
     return false;
   }
@@ -297,14 +297,13 @@ bool Sessions::is_name_free(const Host& host) const {
          (!context_.awaits_majority() || host.record.fenced_in() == context_.store.position().timeline());
 }
 
-void Sessions::refuse(const Session& session, const Host& host, std::string_view why) {
+void Sessions::refuse(const cluster::Hello& hello, const Host& host, std::string_view why) {
   cluster::RefusedAgent agent;
   agent.set_host(host.name);
   agent.set_run(host.record.run());
   // A host that the backup has as removed may have joined again since. Nothing else waits for its report.
-  agent.set_holds_vms(session.hello.processes() > 0 || (host.record.removed() && !host.accounted_for));
-  agent.set_why(
-      fmt::format("the agent at {} may not run as {}: {}", session.hello.spec().peer_address(), host.name, why));
+  agent.set_holds_vms(hello.processes() > 0 || (host.record.removed() && !host.accounted_for));
+  agent.set_why(fmt::format("the agent at {} may not run as {}: {}", hello.spec().peer_address(), host.name, why));
   listener_.on_agent_refused(agent);
 }
 

@@ -57,6 +57,8 @@ class Sessions : public Fleet::Listener {
 
   void on_message(SessionId id, const cluster::HostMessage& message);
   void on_lost(SessionId id);
+  // Tells operators why the agent that sent it may not run as the host.
+  void refuse(const cluster::Hello& hello, const Host& host, std::string_view why);
   void on_shards_changed();
   // This process was not running for a while, so its hosts' silence means nothing and their Hellos may be stale.
   void on_woken();
@@ -64,7 +66,7 @@ class Sessions : public Fleet::Listener {
   void send_heartbeat(const std::string& host);
   // To the attached host whose name follows `last`, going round. Returns its name, or nothing if none is attached.
   std::string send_to_next(const std::string& last, cluster::ControllerMessage message);
-  // For a host that is attached here. If its agent is too old to say, the answer is that nothing is wrong.
+  // For a host that is attached here. If it is of another make and cannot say, the answer is that nothing is wrong.
   void probe_storage(const cluster::StorageProbe& probe);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
@@ -134,7 +136,6 @@ class Sessions : public Fleet::Listener {
   void admit(Session& session, bool may_register);
   // Whether its agent has shown that it may replace the host's latest run. If not, the agent is told.
   bool may_replace(Session& session, const Host& host);
-  void refuse(const Session& session, const Host& host, std::string_view why);
   void on_message_before_welcome(Session& session, const cluster::HostMessage& message);
   void answer_fence_question(Session& session, const cluster::HostRun& run);
   void relay_write(Session& session, const cluster::HostMessage& message);

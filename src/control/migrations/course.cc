@@ -574,7 +574,7 @@ class Steering {
     if (needs_source && !is_timed_by(*source) && reports_.awaits_clock_of(*source)) return await_source();
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
     const bool down = migration::is_down_after_failed_start(vm_) || migration::is_powered_off(vm_);
-    // An agent of an older version does not record that a VM runs.
+    // A host of another make does not record that a VM runs.
     const bool said_to_run = vm_.running_run() == source->record.run() || !source->record.has_machine();
     const bool started = said_to_run && vm_.epoch_run() != 0 && vm_.start_failures().empty();
     if (!source_clean || !(started || down)) return;

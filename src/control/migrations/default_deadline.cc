@@ -23,7 +23,7 @@ Duration deadline_at(Rate rate, const Vm& vm) {
   return std::clamp(time, kShortestDefaultDeadline, kLongestDeadline);
 }
 
-// Zero pages are never sent, so only the source can tell. The bytes stand in for the word of an older one.
+// Zero pages are never sent, so only the source can tell. The bytes stand in for the word of one of another make.
 bool first_copy_is_over(const v1::Progress& progress) {
   return (progress.has_first_copy_for_ms() && progress.first_copy_for_ms() == 0) ||
          progress.tally().sent_bytes() >= progress.total_bytes();
@@ -73,7 +73,7 @@ std::optional<Duration> extend_default_deadline(cluster::MigrationRecord& migrat
   const Duration longer = std::chrono::ceil<std::chrono::seconds>(2 * kFirstCopies * age);
   settings.set_deadline_ms(to_ms(std::min(longer, longest)));
   migration.set_sent_at_default_deadline(sent);
-  // Only for a source of an older version, whose ending will not say whether it had heard of this.
+  // Only for a source of another make, whose ending will not say whether it had heard of this.
   migration.set_loosened_in(migration.attempt());
   return age;
 }

@@ -7,17 +7,11 @@ namespace {
 // Gossip may be lost, and a host may be changing controllers.
 constexpr Duration kRepeatEvery = 500ms;
 constexpr Duration kRelayedFor = 10s;
-// A controller of version 0.2.0 passes no question on. While one runs, a silence this long says nothing against a host.
-constexpr Duration kTimeToRelay = 2s;
 
 }  // namespace
 
-StorageProbes::StorageProbes(Context& context, const Membership& membership, Sessions& sessions, Gossiper& gossiper)
-    : context_(context),
-      membership_(membership),
-      sessions_(sessions),
-      gossiper_(gossiper),
-      alarm_(context.timers, [this] { repeat(); }) {}
+StorageProbes::StorageProbes(Context& context, Sessions& sessions, Gossiper& gossiper)
+    : context_(context), sessions_(sessions), gossiper_(gossiper), alarm_(context.timers, [this] { repeat(); }) {}
 
 std::shared_ptr<const StorageProbes::Probe> StorageProbes::ask(const std::string& host, const std::string& vm) {
   auto probe = std::make_shared<Probe>(Probe{.asked_at = context_.now()});
@@ -42,18 +36,9 @@ void StorageProbes::repeat() {
   std::erase_if(relayed_, [this](const auto& entry) { return entry.second + kRelayedFor < context_.now(); });
   for (const auto& [id, held] : asked_) {
     const std::shared_ptr<Probe> probe = held.lock();
-    if (probe->answered) continue;
-    probe->answered = context_.now() >= probe->asked_at + kTimeToRelay && may_be_out_of_reach(probe->message.host());
     if (!probe->answered) send(probe->message);
   }
   if (!asked_.empty() || !relayed_.empty()) alarm_.ring_within(kRepeatEvery);
-}
-
-bool StorageProbes::may_be_out_of_reach(const std::string& host) const {
-  return !sessions_.attached(host) && std::ranges::any_of(membership_.colleagues(), [this](const auto& colleague) {
-    const Member* member = colleague.second.live ? find(context_.fleet.members(), colleague.first) : nullptr;
-    return member && !member->record.relays_storage_probes();
-  });
 }
 
 void StorageProbes::on_answer(const Host& host, const cluster::StorageProbe& answer) {

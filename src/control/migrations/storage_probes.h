@@ -18,7 +18,7 @@ class StorageProbes {
     bool answered = false;
   };
 
-  StorageProbes(Context& context, const Membership& membership, Sessions& sessions, Gossiper& gossiper);
+  StorageProbes(Context& context, Sessions& sessions, Gossiper& gossiper);
 
   std::shared_ptr<const Probe> ask(const std::string& host, const std::string& vm);
   // From a host that is attached here.
@@ -29,10 +29,8 @@ class StorageProbes {
   void send(const cluster::StorageProbe& question);
   void take(const cluster::StorageProbe& answer);
   void repeat();
-  bool may_be_out_of_reach(const std::string& host) const;
 
   Context& context_;
-  const Membership& membership_;
   Sessions& sessions_;
   Gossiper& gossiper_;
   // Both by id: this controller's questions, and when it last passed on each of the others'.

@@ -82,16 +82,9 @@ std::optional<PowerHold> Brakes::on_cutting(const Host& host) const {
     return PowerHold{v1::HostPower::CONTROL_PLANE_OUTAGE,
                      "the planner is new, or has been without the store, so the wait has begun again"};
   }
-  // Policies and power fencing came in the same version.
-  for (const auto& [name, colleague] : helpers_.membership.colleagues()) {
-    const Member* member = colleague.live ? find(context_.fleet.members(), name) : nullptr;
-    if (!member || member->record.keeps_policies()) continue;
-    return PowerHold{
-        v1::HostPower::CONTROL_PLANE_OUTAGE,
-        fmt::format("controller {} is of an earlier version, and would let the host in while its cut is on "
-                    "the way; upgrade it",
-                    name)};
-  }
+  // It could let the host in while its cut is on the way.
+  if (std::string why = helpers_.membership.describe_unsupported(); !why.empty())
+    return PowerHold{v1::HostPower::CONTROL_PLANE_OUTAGE, std::move(why)};
   if (table_.cut_limit_predates_restore()) {
     return PowerHold{
         v1::HostPower::CUT_LIMIT,

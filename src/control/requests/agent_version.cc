@@ -10,8 +10,7 @@ namespace {
 
 using Release = std::pair<uint32_t, uint32_t>;
 
-constexpr Release kOldestServed{0, 1};
-constexpr Release kRestartsSince{0, 2};
+constexpr Release kOldestServed{0, 3};
 
 // 0.0 if the text is no version.
 Release release_of(const std::string& version) {
@@ -22,28 +21,30 @@ Release release_of(const std::string& version) {
   return parsed ? release : Release{};
 }
 
+Release release_of(const cluster::Hello& hello) {
+  const Release named = release_of(hello.spec().version());
+  // The programs of 0.3.0 call themselves 0.2.0.
+  return named == Release{0, 2} && hello.heeds_backed_up() ? Release{0, 3} : named;
+}
+
 }  // namespace
 
 absl::Status check_agent_version(const cluster::Hello& hello, const std::string& own) {
   const v1::HostSpec& spec = hello.spec();
-  // An agent of 0.1.0 names no version, but says that it syncs. Nor does a legacy peer of another make name one.
-  if (spec.version().empty() && (hello.syncs_position() || spec.protocol() == v1::PROTOCOL_LEGACY)) {
+  // A legacy peer of another make names no version. Nor does an agent of 0.1.0, but that says that it syncs.
+  if (spec.version().empty() && spec.protocol() == v1::PROTOCOL_LEGACY && !hello.syncs_position())
     return absl::OkStatus();
-  }
-  const Release release = release_of(spec.version());
+  const Release release = release_of(hello);
   if (release < kOldestServed) {
     return absl::FailedPreconditionError(fmt::format(
-        "the agent of host {} is older than version {}.{}, the oldest that this controller serves; upgrade it",
-        spec.name(), kOldestServed.first, kOldestServed.second));
+        "the agent of host {} is older than version 0.3.0, the oldest that this controller serves. Its VMs are left "
+        "running. Upgrade it to 0.3.0 first, and then move or restart each of its VMs once",
+        spec.name()));
   }
   if (release <= release_of(own)) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("the agent of host {} has version {}.{}, and this controller only {}; upgrade the controllers first",
                   spec.name(), release.first, release.second, own));
-}
-
-bool restarts_vms(const v1::HostSpec& host) {
-  return release_of(host.version()) >= kRestartsSince;
 }
 
 }  // namespace baton::control

@@ -99,7 +99,7 @@ v1::EndedProcess present_process_of(const cluster::VmRecord& record) {
 
 const Vm* vm_of(const cluster::Receipt& receipt, int index, const Fleet& fleet) {
   const Vm* vm = fleet.vm(receipt.names(index));
-  // An older controller noted no ids.
+  // A receipt from before 0.3.0 may have no ids.
   return vm && (index >= receipt.vm_ids_size() || vm->record.id() == receipt.vm_ids(index)) ? vm : nullptr;
 }
 

@@ -19,6 +19,8 @@ namespace {
 
 constexpr int kMostUnheard = 64;
 constexpr Duration kHelloWithin = 10s;
+// Of a refused agent's address, as it is shown.
+constexpr size_t kLongestAddress = 300;
 constexpr int kMostGossipInFlight = 32;
 constexpr Duration kGossipGoesStale = 1s;
 // About a millisecond of the core thread.
@@ -123,9 +125,7 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
     const Duration debt = account_->charge(size + (status.ok() ? cost_of(message) : kHelloCost), core_.now());
     if (!status.ok()) {
       log::warning("refused a host's message", {{"host", host_}, {"why", std::string{status.message()}}});
-      // An agent of any version logs this message, but not the status with which a call ends.
-      if (absl::IsFailedPrecondition(status)) explain_refusal(status);
-      if (!greeted_ || message.has_hello()) return end(to_grpc(status));
+      if (!greeted_ || message.has_hello()) return turn_away(message, status);
       if (!absl::IsInvalidArgument(status) || !drop_bad_reports(message)) message.Clear();
     }
     greeted_ |= message.has_hello();
@@ -150,6 +150,22 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
     if (message.has_standby()) return absl::OkStatus();
     const absl::Status valid = validate(message.hello().spec());
     return valid.ok() ? check_agent_version(message.hello(), version()) : valid;
+  }
+
+  void turn_away(const cluster::HostMessage& message, const absl::Status& status) {
+    // An agent of any version logs this message, but not the status with which a call ends.
+    explain_refusal(status);
+    if (host_.empty() || message.hello().spec().name() == host_) {
+      cluster::Hello hello;
+      hello.mutable_spec()->set_name(message.hello().spec().name());
+      hello.mutable_spec()->set_peer_address(message.hello().spec().peer_address().substr(0, kLongestAddress));
+      hello.set_processes(message.hello().processes());
+      core_.run([self = self(), hello, status] {
+        if (self->network_.streams_.contains(self->id_))
+          self->network_.controller_->on_hello_refused(hello, std::string{status.message()});
+      });
+    }
+    end(to_grpc(status));
   }
 
   // The stream goes on, since it carries the writes of the host's other VMs.

@@ -63,6 +63,8 @@ class Observer {
   virtual void on_store_replaced() {}
   // A controller that started earlier is running under this one's name, at that address. This one must stop.
   virtual void on_name_taken(std::string_view /*address*/) {}
+  // A controller that started earlier is too old to run beside. This one must stop.
+  virtual void on_cluster_too_old(std::string_view /*why*/) {}
 };
 
 // Where a controller keeps its revocations, for Options::kept_revocations of its next run.

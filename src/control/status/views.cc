@@ -175,7 +175,7 @@ v1::Vm::State Views::state_if_responsive(const Vm& vm) const {
 
 bool Views::is_said_to_run(const Vm& vm) const {
   if (vm.record.running_run() == vm.owner->record.run()) return true;
-  // An agent of an older version says so only in a heartbeat.
+  // A host of another make says so only in a heartbeat.
   return !vm.owner->record.has_machine() && reports_.of_vm(vm.name).epoch >= vm.record.epoch();
 }
 

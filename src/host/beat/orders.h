@@ -40,7 +40,6 @@ struct BeatOrders {
     return file ? std::optional{orders} : std::nullopt;
   }
 
-  // A baton-beat that has outlived an upgrade does not read the last field, and so repeats a notice.
   bool write(const std::filesystem::path& run_dir) const {
     const std::filesystem::path draft = run_dir / ".beat.draft";
     std::ofstream file(draft);

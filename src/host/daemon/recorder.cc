@@ -89,7 +89,7 @@ void Recorder::on_note(const Subject& subject, std::string_view event, std::stri
                     {{"vm", subject.vm.value}, {"host", host_.value}, {"detail", detail}});
   }
   const bool needs_operator = event == "agent_refused" || event == "livelock_likely" || event == "storage_unusable" ||
-                              event.starts_with("claim_");
+                              event == "message_refused" || event.starts_with("claim_");
   const log::Level level = needs_operator ? log::Level::kWarning : log::Level::kInfo;
   log_about(subject, level, event, {{"detail", detail}});
   metrics_.on_note(subject, event, detail);

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
-#include <thread>
 
 #include "base/check.h"
 #include "hypervisor/client/vm_process.h"
@@ -29,13 +28,6 @@ void remove_checkpoints(const CheckpointFiles& files) {
     disk.remove(files.partial);
     return true;
   });
-}
-
-bool leaves_images_out(const vm::Stopped& stopped) {
-  vm::QemuHandover handover;
-  // No other backend's state has that word.
-  return stopped.machine_state().find("accelerator:") != std::string::npos &&
-         handover.ParseFromString(stopped.machine_state()) && handover.images().empty();
 }
 
 const std::filesystem::path& made_private(const std::filesystem::path& folder) {
@@ -101,7 +93,6 @@ std::shared_ptr<VmProcess> ProcessHypervisor::track(const VmName& vm) {
   callbacks.on_event = [this, vm](const vm::Event& event) { on_event(vm, event); };
   callbacks.on_exit = [this, vm] {
     reservations_.remove(vm);
-    states_left_out_.erase(vm);
     processes_.erase(vm);
     listener_->on_vm_exit(vm);
   };
@@ -115,33 +106,7 @@ void ProcessHypervisor::on_event(const VmName& vm, const vm::Event& event) {
     reservations_.watch(vm, std::shared_ptr<const MemoryFile>(state, &state->layout().file()));
   }
   reservations_.on_event(vm, event);
-  if (event.has_stopped()) return listener_->on_vm_event(vm, with_state_left_out(vm, event));
   listener_->on_vm_event(vm, event);
-}
-
-void ProcessHypervisor::look_for_state_left_out(const VmName& vm) try {
-  if (states_left_out_.contains(vm)) return;
-  std::packaged_task<std::string()> look([find = options_.state_left_out, folder = options_.run_dir / vm.value] {
-    const std::optional<pid_t> process = RunFolder(folder).noted_pid();
-    return process ? find(*process) : "";
-  });
-  states_left_out_[vm] = look.get_future();
-  std::thread(std::move(look)).detach();
-} catch (const std::system_error&) {
-  states_left_out_.erase(vm);
-}
-
-// A pause does not wait for it. The attempt fails instead, and the next has the answer.
-vm::Event ProcessHypervisor::with_state_left_out(const VmName& vm, vm::Event stopped) {
-  const auto state = states_left_out_.find(vm);
-  if (state == states_left_out_.end() || !leaves_images_out(stopped.stopped())) return stopped;
-  if (state->second.wait_for(0s) == std::future_status::ready) {
-    stopped.mutable_stopped()->mutable_machine_state()->append(state->second.get());
-    states_left_out_.erase(state);
-  } else {
-    stopped.set_failed("the storage has yet to say which files the guest has open");
-  }
-  return stopped;
 }
 
 void ProcessHypervisor::send(const VmName& vm, vm::Command command) {
@@ -151,7 +116,6 @@ void ProcessHypervisor::send(const VmName& vm, vm::Command command) {
     command.set_promised_bytes(reservations_.untouched(std::chrono::steady_clock::now()).count());
     reservations_.add(vm, command.has_start() ? command.start().spec() : command.receive().spec());
   }
-  if (command.has_begin_precopy() && options_.state_left_out) look_for_state_left_out(vm);
   found->second->send(command);
 }
 

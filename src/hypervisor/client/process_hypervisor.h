@@ -4,8 +4,6 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <filesystem>
-#include <functional>
-#include <future>
 #include <map>
 #include <memory>
 #include <unordered_map>
@@ -32,9 +30,6 @@ struct ProcessOptions {
   std::filesystem::path history;
   // More flags for a backend's program.
   std::map<std::string, std::vector<std::string>> flags;
-  // What to append to vm.Stopped.machine_state, for a process that is too old to say it. It gets a thread at the start
-  // of an attempt, and may hang.
-  std::function<std::string(pid_t)> state_left_out;
 };
 
 // Use it only on the thread that runs `io`, which it never blocks. The VMs' processes outlive it.
@@ -66,8 +61,6 @@ class ProcessHypervisor final : public Hypervisor {
  private:
   std::shared_ptr<VmProcess> track(const VmName& vm);
   void on_event(const VmName& vm, const vm::Event& event);
-  void look_for_state_left_out(const VmName& vm);
-  vm::Event with_state_left_out(const VmName& vm, vm::Event stopped);
 
   boost::asio::io_context& io_;
   const ProcessOptions options_;
@@ -77,7 +70,6 @@ class ProcessHypervisor final : public Hypervisor {
   std::unique_ptr<boost::asio::thread_pool> disk_worker_ = std::make_unique<boost::asio::thread_pool>(1);
   Listener* listener_ = nullptr;
   std::unordered_map<VmName, std::shared_ptr<VmProcess>> processes_;
-  std::unordered_map<VmName, std::future<std::string>> states_left_out_;
   Reservations reservations_;
 };
 

@@ -26,8 +26,6 @@ constexpr Duration kRedialAfter = 10ms;
 constexpr Duration kLongestWaitToReap = 1s;
 // A process that is well says `found` within milliseconds.
 constexpr Duration kIdentifyAfter = 1s;
-// In the run folder: which copy the process is, since it may be unable to tell the next agent itself.
-constexpr const char* kIdentityFile = "identity";
 
 Descriptor open_pidfd(pid_t pid) {
   return Descriptor{static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))};
@@ -54,6 +52,8 @@ pid_t start_in(const RunFolder& folder, Program program, const Descriptor& socke
   make_private_folder(folder.path());
   const Descriptor lock = folder.try_lock();
   if (!lock) throw_system_error("cannot lock " + folder.path().string() + "; is the VM already on this host?");
+  // See unsupported_vms.h.
+  std::ofstream{folder.path() / kIdentityFile};
   const Descriptor listener = folder.listen(kAgentSocket);
   program.descriptors = {socket.get(), lock.get(), listener.get()};
   for (const Descriptor& process_lock : process_locks) program.descriptors.push_back(process_lock.get());

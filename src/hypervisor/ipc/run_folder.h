@@ -14,6 +14,8 @@ namespace baton::hypervisor {
 inline constexpr const char* kAgentSocket = "agent.sock";
 inline constexpr const char* kGuestSocket = "guest.sock";
 inline constexpr const char* kConsoleSocket = "console.sock";
+// Which copy the process is, since it may be unable to tell the next agent itself. Empty until it has been told.
+inline constexpr const char* kIdentityFile = "identity";
 
 // Makes a folder that only its owner can enter, and any parents. Throws std::system_error.
 void make_private_folder(const std::filesystem::path& path);

@@ -54,7 +54,7 @@ Need Custody::claim_needed() const {
   if (process_ != Process::kHeld || !claim_.knows_process()) return Need::kNothing;
   if (given_up()) {
     if (!wants_to_resume_) return Need::kNothing;
-    // A real guest writes to its disks as soon as it runs, and a destination of an older version claims only then.
+    // A real guest writes to its disks as soon as it runs, and a destination may claim only then.
     const bool needs_proof =
         hypervisor::is_real_guest(record().spec()) && may_have_run_elsewhere(record(), standing_.gave_up_to());
     return needs_proof ? Need::kResumeIfNeverRun : Need::kResume;

@@ -5,7 +5,7 @@
 //                                                        the grant         the point of no return
 //
 // The two stages in brackets are for a real guest, which may run only once the storage says that it does. The first is
-// left out for a source of an older version.
+// left out for a source that does not allow it.
 //
 // While it is receiving, it keeps its copy through the loss of the link if the source can resume.
 // Up to the grant, the destination may drop its copy at any time.

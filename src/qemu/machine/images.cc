@@ -4,13 +4,8 @@
 #include <endian.h>
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sched.h>
-
-#include <thread>
 
 #include "base/descriptor.h"
-#include "base/log.h"
-#include "base/scheduling.h"
 #include "base/system_error.h"
 
 namespace baton::qemu {
@@ -60,21 +55,6 @@ bool allows_direct_io(const ImageFile& disk) {
   return static_cast<bool>(Descriptor{::open(disk.lasting_path().c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC)});
 }
 
-// While QEMU may read a disk, or write it, it has a lock on one byte.
-bool is_locked_by_a_qemu(const ImageFile& disk) {
-  constexpr off_t kReaders = 100;
-  constexpr off_t kWriters = 101;
-  struct flock lock {};
-  lock.l_type = F_WRLCK;
-  lock.l_start = disk.is_written() ? kWriters : kReaders;
-  lock.l_len = 1;
-  return ::fcntl(disk.open_to_read().get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-}
-
-bool may_be_open_elsewhere(const ImageFile& image, const ImageUsers& users) {
-  return !image.is_disk() || (is_locked_by_a_qemu(image) && (!image.is_written() || users.is_recorded(image)));
-}
-
 std::shared_ptr<const std::vector<ImageFile>> open_all(const fs::path& folder, const v1::QemuSettings& settings) {
   using Use = ImageFile::Use;
   auto files = std::make_shared<std::vector<ImageFile>>();
@@ -104,7 +84,7 @@ Images::Images(fs::path folder, const VmName& vm, const v1::QemuSettings& settin
       files_(open_all(fs::weakly_canonical(folder_), settings)) {
   for (const ImageFile& image : *files_) {
     if (incoming) {
-      arrivals_.push_back({image.identity(), may_be_open_elsewhere(image, users_)});
+      arrivals_.push_back(image.identity());
     } else if (const std::string conflict = users_.conflict_over(image); !conflict.empty()) {
       throw std::runtime_error(conflict);
     }
@@ -117,36 +97,13 @@ void Images::take() {
   taken_ = true;
 }
 
-void Images::record_arrival() const {
-  const auto complain = [](const std::exception& error) {
-    log::warning("cannot record the guest's use of its images", {{"why", error.what()}});
-  };
-  const auto record = [complain, users = users_, files = files_] {
-    set_haste(Haste::kNone);
-    // It changes the umask.
-    ::unshare(CLONE_FS);
-    try {
-      users.record(*files);
-    } catch (const std::exception& error) {
-      complain(error);
-    }
-  };
-  try {
-    if (incoming_) std::thread(record).detach();
-  } catch (const std::system_error& error) {
-    complain(error);
-  }
-}
-
 void Images::require_same(const FileIdentities& sources) const {
   for (int number = 0; number < std::ssize(arrivals_); ++number) {
-    const Arrival& here = arrivals_[number];
-    if (sources.empty() && here.may_be_the_sources) continue;
-    if (number < sources.size() && is_same_file(sources[number], here.identity)) continue;
+    if (number < sources.size() && is_same_file(sources[number], arrivals_[number])) continue;
     throw std::runtime_error(fmt::format(
         "image {} is not the file that the guest has open on its source; put that file back under its name, and check "
-        "that both hosts mount the same folder{}",
-        files_->at(number).name, sources.empty() ? " and see each other's locks" : ""));
+        "that both hosts mount the same folder",
+        files_->at(number).name));
   }
 }
 

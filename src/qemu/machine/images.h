@@ -33,22 +33,14 @@ class Images {
 
   // On a destination: throws unless they are the files that the source has. It does not ask the storage.
   void require_same(const FileIdentities& sources) const;
-  // Once the guest runs. One that an older version booted arrives without some of its records, and a thread adds them.
-  void record_arrival() const;
 
  private:
-  // What a destination saw of a file as it opened it.
-  struct Arrival {
-    vm::FileIdentity identity;
-    // For a source that is too old to say which files it has: nothing shows that this is not one of them.
-    bool may_be_the_sources = false;
-  };
-
   const std::filesystem::path folder_;
   const bool incoming_;
   const ImageUsers users_;
   const std::shared_ptr<const std::vector<ImageFile>> files_;
-  std::vector<Arrival> arrivals_;
+  // On a destination, as it opened them.
+  std::vector<vm::FileIdentity> arrivals_;
   bool taken_ = false;
 };
 

@@ -19,7 +19,7 @@ class Liar:
         self.out, self.inbox, self.channel = queue.Queue(), queue.Queue(), cluster.channel("host-" + name)
         self.call = self.channel.stream_stream("/baton.cluster.Cluster/Attach")(iter(self.out.get, None))
         threading.Thread(target=self.read, daemon=True).start()
-        spec = pb(f1=name, f2="rack-0", f5="127.0.0.1:1", f6=64, f8=2, f90="0.2.0")
+        spec = pb(f1=name, f2="rack-0", f5="127.0.0.1:1", f6=64, f8=2, f90="0.3.0")
         hello += pb(f1=spec, f12=pb(f3="boot")) + fixed(3, os.urandom(8))
         self.out.put(pb(f1=hello))
         self.out.put(pb(f1=hello + pb(f13=pb(f1=self.expect(12)[1]))))  # Answers the Challenge.

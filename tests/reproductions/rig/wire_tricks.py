@@ -143,7 +143,7 @@ class TakenOver:
         self.cluster, self.name, self.records, self.extra = cluster, name, {}, b""
         self.out, self.inbox, self.channel = queue.Queue(), queue.Queue(), cluster.channel("host-" + name)
         self.call = self.channel.stream_stream("/baton.cluster.Cluster/Attach")(iter(self.out.get, None))
-        spec = pb(f1=name, f2="rack-0", f5=address, f6=64, f7="a1", f8=2, f90="0.2.0") + spec
+        spec = pb(f1=name, f2="rack-0", f5=address, f6=64, f7="a1", f8=2, f90="0.3.0") + spec
         self.hello = pb(f1=spec, f12=pb(f3="boot")) + fixed(3, int.from_bytes(os.urandom(8), "big"))
         self.out.put(pb(f1=self.hello))
         threading.Thread(target=self.read, daemon=True).start()

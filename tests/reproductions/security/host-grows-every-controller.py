@@ -17,7 +17,7 @@ from rig.wire_tricks import fixed, status_of
 def register(channel, models):
     requests = queue.Queue()
     call = channel.stream_stream("/baton.cluster.Cluster/Attach")(iter(requests.get, None), timeout=10)
-    hello = pb(f1=pb(f1="host-0", f2="rack-0", f5="127.0.0.1:1", f6=64, f8=2, f90="0.2.0") + models, f12=pb(f3="boot"))
+    hello = pb(f1=pb(f1="host-0", f2="rack-0", f5="127.0.0.1:1", f6=64, f8=2, f90="0.3.0") + models, f12=pb(f3="boot"))
     hello += fixed(3, int.from_bytes(os.urandom(8), "big"))
     requests.put(pb(f1=hello))
     welcomed = False

@@ -25,7 +25,7 @@ host::Options agent_options(const Fleet& fleet, size_t number) {
   if (const uint32_t count = fleet.hosts[number].devices_of_each_model; count > 0) {
     for (const std::string& model : fleet.device_models) (*options.spec.mutable_device_counts())[model] = count;
   }
-  options.spec.set_version("0.2.0");
+  options.spec.set_version("0.3.0");
   options.spec.set_protocol(fleet.hosts[number].protocol);
   options.spec.mutable_device_models()->Assign(fleet.device_models.begin(), fleet.device_models.end());
   for (uint32_t i = 0; i < fleet.controllers; ++i) options.controllers.push_back(fmt::format("ctl-{}", i));

@@ -35,7 +35,7 @@ def test_vms_that_ran_before_there_were_claims_get_them_and_run_on(cluster):
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
     cluster.run("vm", "write", "db", 1, 111)
     processes = cluster.vm_processes()
-    # Leaves the cluster as 0.1.0 would have: with no folder, and no flag for one.
+    # Leaves the cluster with no folder, and no flag for one.
     state = json.loads((cluster.dir / "cluster.json").read_text())
     for program in (each for each in state["programs"] if each["name"].startswith("host-")):
         cluster.kill(program["name"], signal.SIGTERM)

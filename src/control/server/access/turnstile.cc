@@ -85,7 +85,7 @@ void Turnstile::classify_callers() {
   }
 }
 
-// The newest, since agents of older versions are a crowd that does not say so.
+// The newest, since agents of another make may be a crowd that does not say so.
 Descriptor Turnstile::next_but_for_agents() {
   for (size_t place = waiting_.size(); place-- > 0;) {
     if (waiting_[place].kind != Kind::kOther) continue;

@@ -5,7 +5,6 @@
 
 #include "base/log.h"
 #include "hypervisor/backends.h"
-#include "qemu/machine/old_process.h"
 #include "qemu/machine/probe.h"
 #include "qemu/settings/settings.h"
 #include "settings/flags.h"
@@ -34,7 +33,6 @@ void RealGuests::offer(const std::filesystem::path& storage_dir, v1::HostSpec& s
   spec.mutable_features()->Assign(abilities.features.begin(), abilities.features.end());
   options.programs[hypervisor::kQemuBackend] =
       options.programs.at(hypervisor::kSimulatedBackend).parent_path() / "baton-qemu";
-  options.state_left_out = qemu::images_of_old_process;
   std::vector<std::string>& flags = options.flags[hypervisor::kQemuBackend];
   flags = {"--image-dir", storage_dir / qemu::kImageFolder};
   for (const std::string& feature : abilities.features) flags.push_back("--feature=" + feature);
