@@ -1,12 +1,16 @@
 """An earlier release's cluster with real guests, disks, claims and a power device, and its backup, under these programs."""
 
 import contextlib
+import itertools
+import socket
+import threading
 import types
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from reproductions.rig.powered_site import Site
-from support.cluster import SMALL, eventually
-from support.real_guests import Guest, fill_with_images, qemu_img
+from support.cluster import PATIENCE_S, SMALL, Cluster, eventually
+from support.real_guests import Guest, fill_with_images, own_network, qemu_img
 from support.releases import LAST_RELEASE, TOO_OLD, needs_release, programs_of
 from support.store import restore
 from support.upgrade import command_line_of, install, upgrade_control_plane, upgrade_host
@@ -89,6 +93,46 @@ def test_guests_run_on_and_keep_their_disks_and_a_host_is_still_fenced_through_i
     assert_no_guest_has_restarted(old)
     assert_disks_keep_their_owners(site)
     assert_every_write_outlives_a_cut_of_host_0(old)
+
+
+def keep_talking(connection, stop):
+    """Each write is synced to the guest's disk before it is answered. Returns the last."""
+    for value in itertools.count(1):
+        print(f"write 1 {value}\nread 1", file=connection, flush=True)
+        assert connection.readline() + connection.readline() == f"ok\nok {value}\n"
+        if stop.wait(0.02):
+            return value
+
+
+def test_a_connection_to_a_busy_guest_outlasts_the_upgrade_and_moves_between_both_releases(tmp_path):
+    images = fill_with_images(tmp_path)
+    for name in ("web.raw", "base.raw"):
+        qemu_img("create", "-f", "raw", images / name, "8M")
+    devices = ("--nic", "br0", "--disk", "web.raw", "--disk", "base.raw,readonly", "--compare-memory")
+    stop = threading.Event()
+    with own_network("br0", "192.0.2.1/24"), contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
+        with command_line_of(programs_of(LAST_RELEASE)):
+            cluster = stack.enter_context(Cluster("--images", images, "--bridge", "br0"))
+            guest = Guest(cluster, "web", *devices, settings="address=192.0.2.2/24 disk_load=1")
+            boot = guest.stat().boot
+        connection = stack.enter_context(socket.create_connection(("192.0.2.2", 7), PATIENCE_S))
+        talk = pool.submit(keep_talking, connection.makefile("rw"), stop)
+        try:
+            upgrade_control_plane(cluster)
+            cluster.run("migrate", "web", "--to", "host-1", *PATIENT)
+            upgrade_host(cluster, "host-1")
+            # An old process leaves a new agent. Then from an old host to a new one, and back.
+            for to in ("host-0", "host-1", "host-2"):
+                cluster.run("migrate", "web", "--to", to, *PATIENT)
+            upgrade_host(cluster, "host-2")
+            cluster.run("migrate", "web", "--to", "host-1", *PATIENT)
+        finally:
+            stop.set()
+        last = talk.result()
+        assert (guest.stat().boot, guest.ask("audit")) == (boot, "ok 0 0 0")
+
+        cluster.run("vm", "restart", "web")
+        assert guest.ask("read 1") == f"ok {last}" and guest.stat().boot != boot
 
 
 def test_the_old_programs_backup_is_restored_while_the_guests_run(old, tmp_path):
