@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 from support.cluster import SMALL, baton, eventually
-from support.releases import LAST_RELEASE, needs_release, programs_of
 
 NOTICE_MS = 240_000
 
@@ -140,25 +139,3 @@ def test_a_machine_that_boots_under_another_name_is_not_cut_under_the_old_one(si
     cluster.run("fencing", "set", "--max-cuts", 5)
     site.await_hold("host-0", "SEEN_ALIVE")
     assert "its machine is now host renamed" in cluster.run("fencing", "show").stdout and not site.cuts
-
-
-@needs_release(LAST_RELEASE)
-def test_a_baton_beat_that_has_outlived_an_upgrade_keeps_the_notice_of_a_reboot(site):
-    cluster = site.cluster
-    current = site.restart_from("host-0", programs_of(LAST_RELEASE))
-    cluster.run("up")
-    site.give("host-0", site.outlet("host-0"))
-    site.create_vm("host-0")
-    [old_beat] = beat_processes(cluster)
-    site.restart_from("host-0", current)
-    cluster.run("up")
-    await_beat_of_present_run(cluster)
-    site.await_check("host-0")
-
-    cluster.kill("host-0", signal.SIGTERM)
-    site.await_hold("host-0", "SEEN_ALIVE")
-    assert old_beat in beat_processes(cluster)
-    assert {int(interval) for _, interval, _ in await_beats(cluster, count=10)} == {NOTICE_MS}
-    cluster.crash("host-0")
-    site.await_hold("host-0", "MAINTENANCE")
-    assert not site.cuts

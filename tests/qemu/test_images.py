@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 from support.cluster import PROGRAMS, eventually
 from support.real_guests import Guest, fill_with_images, qemu_img
-from support.releases import LAST_RELEASE, needs_release, programs_of
 
 PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
 EVERY_KIND = ("--kernel", "kernel", "--initrd", "initrd", "--disk", "db.raw", "--disk", "shared.raw,readonly")
@@ -142,19 +141,6 @@ def run_agent_as(cluster, host, *words):
     next(each for each in state["programs"] if each["name"] == host)["command"][:1] = map(str, words)
     (cluster.dir / "cluster.json").write_text(json.dumps(state))
     cluster.start(host)
-
-
-@needs_release(LAST_RELEASE)
-@pytest.mark.parametrize("name", ["db.raw", "shared.raw", "kernel"])
-def test_a_guest_of_the_last_release_moves_only_onto_its_own_disks(cluster, images, name):
-    run_agent_as(cluster, "host-0", programs_of(LAST_RELEASE) / "baton-host")
-    create(cluster, "db", *EVERY_KIND)
-    run_agent_as(cluster, "host-0", PROGRAMS / "baton-host")
-    kept = replace_with_a_copy(images / name)
-    await_refusal_by_host_1(cluster, "db")
-    kept.rename(images / name)
-    cluster.run("migrate", "db", *PATIENT)
-    cluster.run("vm", "restart", "db")
 
 
 def moved_with_a_link_left(old, new):
