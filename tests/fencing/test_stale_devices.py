@@ -55,7 +55,9 @@ def test_an_upgrade_does_not_believe_a_check_from_before_the_host_was_cabled_ane
     site.give("host-0", site.outlet("host-0"))
     site.create_vm("host-0")
     site.panel.set_off("host-0")
+    run = cluster.json("host", "show", "host-0")["run"]
     cluster.restart("host-0")
+    eventually(lambda: cluster.json("host", "show", "host-0")["run"] != run, "its next run")
 
     with cluster.paused("host-0"):
         cluster.await_state("host", "host-0", "UNREACHABLE")

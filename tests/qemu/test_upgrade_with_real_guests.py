@@ -177,11 +177,14 @@ def test_what_a_release_that_is_too_old_to_run_has_stored_opens_whole(old, tmp_p
     site.run("up")
     if from_backup:
         restore(site, tmp_path / "backup")
-        eventually(lambda: site.run("vm", "recover", "--all", status=None).returncode == 0, "the recovery")
+        for vm in listed:
+            site.await_state("vm", vm, "MISSING")
+            eventually(lambda vm=vm: site.run("vm", "recover", vm, status=None).returncode == 0, f"{vm}'s recovery")
         site.give("host-0", site.outlet("host-0"))
         site.run("fencing", "set", "--max-cuts", 5)
 
-    eventually(lambda: site.listing() == listed, "every VM to be listed as it was")
+    for vm, (state, host) in listed.items():
+        assert site.await_state("vm", vm, state)["host"] == host
     site.run("migrate", "moves", "--to", "host-1", *PATIENT)
     assert_disks_keep_their_owners(site)
     assert_every_write_outlives_a_cut_of_host_0(old)
