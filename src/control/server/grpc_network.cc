@@ -153,8 +153,8 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
   }
 
   void turn_away(const cluster::HostMessage& message, const absl::Status& status) {
-    // An agent of any version logs this message, but not the status with which a call ends.
-    explain_refusal(status);
+    // An agent of any version logs this message, but not always the status with which a call ends.
+    if (absl::IsFailedPrecondition(status)) explain_refusal(status);
     if (host_.empty() || message.hello().spec().name() == host_) {
       cluster::Hello hello;
       hello.mutable_spec()->set_name(message.hello().spec().name());
