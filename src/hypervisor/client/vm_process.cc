@@ -53,7 +53,7 @@ pid_t start_in(const RunFolder& folder, Program program, const Descriptor& socke
   const Descriptor lock = folder.try_lock();
   if (!lock) throw_system_error("cannot lock " + folder.path().string() + "; is the VM already on this host?");
   // See unsupported_vms.h.
-  std::ofstream{folder.path() / kIdentityFile};
+  std::ofstream(folder.path() / kIdentityFile).close();
   const Descriptor listener = folder.listen(kAgentSocket);
   program.descriptors = {socket.get(), lock.get(), listener.get()};
   for (const Descriptor& process_lock : process_locks) program.descriptors.push_back(process_lock.get());
