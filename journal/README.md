@@ -32,6 +32,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
 - [placement-by-resources](placement-by-resources.md) and [packing-devices](packing-devices.md): finding room in a full fleet, and making it
 - [avoiding-hosts](avoiding-hosts.md): what one VM learns of a host serves the others
+- [one-condition](one-condition.md): one answer to whether a VM is down, one list of what keeps it from moving, and whose fault a failed start is
 - [rollouts](rollouts.md): maintaining a fleet with a record for each host, and leases for workers
 - [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
 - [time-left](time-left.md): what a drain's forecast rests on, and how far off it was

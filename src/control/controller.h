@@ -38,7 +38,7 @@ struct Stats {
   size_t vms = 0;
   // They have failed to start, and have not run since.
   size_t unstartable_vms = 0;
-  // By cause: see down_vms.h.
+  // By cause: see condition.h.
   std::map<std::string, size_t> down_vms;
   // Whether the records agree with the hosts.
   v1::Cluster cluster;

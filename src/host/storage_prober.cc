@@ -38,7 +38,12 @@ void StorageProber::go_on(const cluster::StorageProbe& question, const std::stri
   const std::string path = fmt::format("{}/{}", qemu::kImageFolder, images.back());
   images.pop_back();
   auto on_result = [this, question, path, images = std::move(images)](const storage::Result& result) {
-    go_on(question, result.status == storage::Result::Status::kAbsent ? path + " is missing" : result.error, images);
+    if (result.status != storage::Result::Status::kAbsent) return go_on(question, result.error, images);
+    cluster::StorageProbe answer = question;
+    answer.mutable_blocker()->set_reason(v1::REASON_VM_BLOCKED);
+    answer.mutable_blocker()->set_detail(path + " is missing from the shared storage, so no other host can open it");
+    answer.mutable_blocker()->set_advice("put that file back, or stop the guest");
+    go_on(answer, path + " is missing", {});
   };
   registry_.storage().look_for(path, lifetime_.guard(std::move(on_result)));
 }

@@ -83,8 +83,8 @@ std::optional<Bytes> room_in_cgroups(const fs::path& root, Bytes free_swap) {
 void require(Bytes wanted, Bytes promised, std::optional<Bytes> available, const std::string& whose) {
   if (!available || wanted + promised <= *available) return;
   const std::string others = promised.none() ? "" : ", and " + to_string(promised) + " is promised to other VMs";
-  throw std::runtime_error("cannot allocate " + to_string(wanted) + " for the VM, since " + whose + " has " +
-                           to_string(*available) + " available" + others + "; free some memory or use another host");
+  throw OutOfMemory("cannot allocate " + to_string(wanted) + " for the VM, since " + whose + " has " +
+                    to_string(*available) + " available" + others + "; free some memory or use another host");
 }
 
 }  // namespace

@@ -3,10 +3,15 @@
 
 #include <filesystem>
 #include <optional>
+#include <stdexcept>
 
 #include "base/units.h"
 
 namespace baton::hypervisor {
+
+struct OutOfMemory : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 struct AvailableMemory {
   // The kernel's own estimate of what it could give without swapping.
@@ -14,7 +19,8 @@ struct AvailableMemory {
   // Until the tightest of its cgroups would kill for memory. Nothing if none has a limit that can be read.
   std::optional<Bytes> cgroup;
 
-  // Each throws, with a reason for the operator, if a VM does not fit beside what other VMs are about to take.
+  // Each throws OutOfMemory, with a reason for the operator, if a VM does not fit beside what other VMs are about to
+  // take.
   void require_of_machine(Bytes wanted, Bytes promised) const;
   void require_of_cgroup(Bytes wanted, Bytes promised) const;
 };

@@ -21,6 +21,7 @@ peer::Abort abort_of(const cluster::Ending& ending) {
   peer::Abort abort;
   *abort.mutable_failure() = ending.failure();
   abort.set_retry(ending.retry());
+  abort.set_blameless(ending.blameless());
   if (ending.has_settings()) *abort.mutable_settings() = ending.settings();
   return abort;
 }
@@ -29,6 +30,7 @@ cluster::Ending ending_of(const peer::Abort& abort) {
   cluster::Ending ending;
   *ending.mutable_failure() = abort.failure();
   ending.set_retry(abort.retry());
+  ending.set_blameless(abort.blameless());
   if (abort.has_settings()) *ending.mutable_settings() = abort.settings();
   return ending;
 }

@@ -55,6 +55,7 @@ TEST_F(StatusTest, AVmCountsAsDownFromItsHostsSilenceUntilAnotherRunsIt) {
 }
 
 TEST_F(StatusTest, AVmThatIsStartingCountsAsDownOnlyIfItTakesLongAndIsStillWanted) {
+  host("a").sends_reports = false;
   add_vm("vm", "a");
   add_vm("short-lived", "a");
   call(&Api::delete_vm, named("short-lived")).value();

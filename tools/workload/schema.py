@@ -30,8 +30,8 @@ TENANT_BASELINE_S = 2
 TENANT_WARM_UP_S = TENANT_BASELINE_S + 1
 # The floor gives them half of what they share with a drain, and one that beats it by taking more has gained nothing.
 LEAST_TENANTS_KEPT = 0.45
-FINAL_REASONS = ("stalled", "pause_budget", "legacy_regrowth", "incompatible")
-REASONS = (*FINAL_REASONS, "deadline", "peer_lost", "checksum", "no_capacity", "device", "cancelled")
+FINAL_REASONS = ("stalled", "pause_budget", "legacy_regrowth", "incompatible", "vm_blocked")
+REASONS = (*FINAL_REASONS, "deadline", "peer_lost", "checksum", "no_capacity", "start_failed", "device", "cancelled")
 # About 30 years, which leaves the clock after 1970.
 _LARGEST_CLOCK_STEP_S = 1e9
 

@@ -317,7 +317,8 @@ bool is_running(const v1::Vm& vm) {
 }
 
 bool is_down(const v1::Vm& vm) {
-  return !is_running(vm) && vm.state() != v1::Vm::STOPPED && vm.state() != v1::Vm::DELETING;
+  // A controller of 0.3.0 gives only the state.
+  return !vm.down().empty() || (!is_running(vm) && vm.state() != v1::Vm::STOPPED && vm.state() != v1::Vm::DELETING);
 }
 
 // A VM also stops starting when its host becomes unreachable, or when somebody stops or deletes it.

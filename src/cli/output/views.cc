@@ -400,6 +400,7 @@ std::string details(const v1::Vm& vm) {
       {"Name", vm.name()},
       {"State", word(vm.state())},
       {"Now", vm.waiting_for()},
+      {"Cannot move", vm.blockers().empty() ? "" : vm.blockers(0).detail()},
       {"Host", vm.host()},
       {"Backend", hypervisor::backend_of(vm.spec())},
       {"Epoch", to_string(vm.epoch())},

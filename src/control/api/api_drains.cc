@@ -1,4 +1,5 @@
 // The API's calls on drains.
+#include "control/api/dry_run.h"
 #include "control/bandwidth/bandwidth.h"
 #include "control/drain/cordons.h"
 #include "control/drain/start.h"
@@ -140,13 +141,13 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
   }
   if (!status.ok()) return reply(status);
   if (request.dry_run()) {
-    return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Drain> {
-      const absl::StatusOr<Names> hosts =
-          select_hosts_to_cordon(request.selector(), request.force(), parts_.context.fleet);
-      if (!hosts.ok()) return hosts.status();
-      const v1::Drain drain = describe_drain(request, *hosts);
-      Feasibility feasibility(drain, *hosts, parts_.context, parts_.reports);
-      return parts_.views.rehearsal(drain, *hosts, feasibility);
+    const auto select = [this, request] {
+      return select_hosts_to_cordon(request.selector(), request.force(), parts_.context.fleet);
+    };
+    return dry_run(parts_, std::move(reply), select, std::identity{}, [this, request](const Names& hosts) {
+      const v1::Drain drain = describe_drain(request, hosts);
+      Feasibility feasibility(drain, hosts, parts_.context, parts_.reports);
+      return parts_.views.rehearsal(drain, hosts, feasibility);
     });
   }
   parts_.calls.change(

@@ -94,9 +94,8 @@ absl::Status check_restartable(const Parts& parts, const Vm& vm, bool elsewhere)
   const bool migrates = !record.migration().empty();
   if (absl::Status status = migrates ? check_migration(parts, vm, elsewhere) : absl::OkStatus(); !status.ok())
     return status;
-  // It counts as starting if its agent has restarted since the process hung.
-  const v1::Vm::State state = parts.views.state_if_responsive(vm);
-  if (migrates ? state != v1::Vm::MIGRATING && state != v1::Vm::STARTING : state != v1::Vm::RUNNING)
+  const Condition condition = parts.views.condition_of(vm);
+  if (traits_of(condition).state != v1::Vm::RUNNING && condition != Condition::kHung)
     return refused("VM {0} is not running; `baton vm show {0}` says what it waits for", vm.name);
   if (!should_run(record)) {
     return refused(

@@ -1,6 +1,7 @@
 // The API's calls on rollouts: those of operators, then those of workers.
 #include <google/protobuf/util/message_differencer.h>
 
+#include "control/api/dry_run.h"
 #include "control/drain/cordons.h"
 #include "control/migrations/vm_policy.h"
 #include "control/parts.h"
@@ -353,12 +354,16 @@ absl::StatusOr<Calls::Write> plan_report(Parts& parts, const v1::ReportRolloutHo
 void Api::start_rollout(const Caller& caller, v1::StartRolloutRequest request, Reply<v1::Rollout> reply) {
   if (absl::Status status = validate_start(request); !status.ok()) return reply(status);
   if (request.dry_run()) {
-    return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Rollout> {
-      const absl::StatusOr<Names> hosts = hosts_to_maintain(parts_, request);
-      if (!hosts.ok()) return hosts.status();
+    const auto select = [this, request] { return hosts_to_maintain(parts_, request); };
+    const auto to_inspect = [this](const Names& hosts) {
+      Names names;
+      for (const Host* host : hosts_to_rehearse(hosts, parts_.context.fleet)) names.insert(host->name);
+      return names;
+    };
+    return dry_run(parts_, std::move(reply), select, to_inspect, [this, request](const Names& hosts) {
       v1::Rollout rollout = describe_rollout(request, parts_).rollout();
       rollout.set_spare_percent(parts_.spare_room.percent_without({}));
-      return rehearse_rollout(std::move(rollout), *hosts, parts_.context, parts_.reports, parts_.views,
+      return rehearse_rollout(std::move(rollout), hosts, parts_.context, parts_.reports, parts_.views,
                               parts_.spare_room);
     });
   }

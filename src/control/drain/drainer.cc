@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "control/bandwidth/allocator.h"
+#include "control/condition/condition.h"
 #include "control/drain/host_order.h"
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/default_deadline.h"

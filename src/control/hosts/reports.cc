@@ -240,6 +240,21 @@ bool Reports::is_unresponsive(const Vm& vm) const {
   return warning && warning->silent_epoch == vm.record.epoch() && !warning_on(vm).empty();
 }
 
+void Reports::on_inspection(const Vm& vm, v1::Failure defect) {
+  OfVm& report = vms_[vm.name];
+  report.defect = std::move(defect);
+  report.inspected_epoch = vm.record.epoch();
+  report.inspected_at = context_.now();
+}
+
+const v1::Failure* Reports::defect_of(const Vm& vm) const {
+  // Nobody says when it is mended. This outlasts the longest dry run, and the longest wait between two attempts.
+  constexpr Duration kLasts = 6s;
+  const OfVm& report = of_vm(vm.name);
+  const bool stands = report.inspected_epoch == vm.record.epoch() && context_.now() < report.inspected_at + kLasts;
+  return stands && report.defect.reason() != v1::REASON_NONE ? &report.defect : nullptr;
+}
+
 Rate Reports::link_rate(const std::string& host) const {
   const Rate own{static_cast<double>(of_host(host).backlog.bytes_per_s())};
   return own.known() ? own : last_rate_;

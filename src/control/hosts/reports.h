@@ -42,6 +42,10 @@ class Reports : public Fleet::Listener {
     // That of the process which began so.
     uint64_t epoch = 0;
     std::string trouble;
+    // What the last inspection found, if anything; and in which epoch, and when.
+    v1::Failure defect;
+    uint64_t inspected_epoch = 0;
+    Time inspected_at;
   };
   struct OfMigration {
     v1::Progress progress;
@@ -57,6 +61,8 @@ class Reports : public Fleet::Listener {
   // Returns whether the host's backlog differs from its last.
   bool on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat);
   void on_agent_refused(const cluster::RefusedAgent& agent);
+  // See inspections.h. `defect` is empty if nothing is wrong.
+  void on_inspection(const Vm& vm, v1::Failure defect);
   // This controller has become the planner.
   void on_planning_begun();
   void on_forecast(const v1::Drain& forecast);
@@ -85,6 +91,8 @@ class Reports : public Fleet::Listener {
   std::string warning_on(const Vm& vm) const;
   // That warning is that its present process does not answer.
   bool is_unresponsive(const Vm& vm) const;
+  // Null unless an inspection of its present process has just found one.
+  const v1::Failure* defect_of(const Vm& vm) const;
   // No migration starts from such a host, since it could not be told its deadline.
   bool awaits_clock_of(const Host& host) const;
   const SendRates& present_rates() const { return present_rates_; }

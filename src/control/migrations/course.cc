@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "control/condition/blockers.h"
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/default_deadline.h"
 #include "control/migrations/recovery.h"
@@ -44,6 +45,11 @@ std::string_view event_of_outcome(v1::Migration::State state) {
   if (state == v1::Migration::COMPLETED) return "migration_completed";
   if (state == v1::Migration::RELOCATED) return "migration_relocated";
   return state == v1::Migration::FAILED ? "migration_failed" : "migration_outcome_lost";
+}
+
+// An agent of 0.3.0 calls every failure to start a lack of room.
+bool was_turned_away(v1::Reason reason) {
+  return reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_START_FAILED;
 }
 
 class Steering {
@@ -250,7 +256,7 @@ class Steering {
       fail_with(
           failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, fmt::format("host {} was fenced", host)).failure());
     } else if (migration::is_down_after_failed_start(vm_)) {
-      fail_with(failed_ending(v1::REASON_NO_CAPACITY, Retry::kUseless,
+      fail_with(failed_ending(v1::REASON_START_FAILED, Retry::kUseless,
                               migration::describe(*migration::owners_start_failure(vm_)),
                               "repair that host, or choose another")
                     .failure());
@@ -398,6 +404,7 @@ class Steering {
     const Host* source = fleet_.host(vm_.owner());
     const Host* destination = fleet_.host(attempt.destination());
     std::optional<cluster::Ending> ending = lost(source, attempt.source_run(), destination);
+    if (ending) ending->set_blameless(true);
     if (!ending) ending = lost(destination, attempt.destination_run(), source);
     if (!ending && deletes_hung_vm()) ending = failed_ending(v1::REASON_CANCELLED, Retry::kUseless, kVmWasDeleted);
     if (!ending && age() >= deadline() + kWellPastDeadline) ending = out_of_time();
@@ -441,7 +448,7 @@ class Steering {
     const v1::Reason last = migration().failure().reason();
     if (ending.never_connected() && last == v1::REASON_PEER_LOST) return true;
     return ending.failure().reason() == v1::REASON_DEADLINE && ending.tally().sent_bytes() == 0 &&
-           (last == v1::REASON_PEER_LOST || last == v1::REASON_NO_CAPACITY) &&
+           (last == v1::REASON_PEER_LOST || was_turned_away(last)) &&
            context_.clock.since(record().retry_at()) < std::min(kTimeToAnswerAnOffer, deadline() / 4);
   }
 
@@ -468,6 +475,7 @@ class Steering {
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());
     if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
     if (is_last_word(ending)) return begin_cleanup();
+    course_.inspect = was_turned_away(reason) && !ending.blameless();
     const Duration wait = context_.jittered(backoff(reason));
     record().set_retry_at(context_.clock.now_ms() + to_ms(wait));
   }
@@ -484,7 +492,7 @@ class Steering {
 
   Duration backoff(v1::Reason reason) {
     // One host's refusal is no reason to keep the next one waiting.
-    const bool refused = reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE;
+    const bool refused = was_turned_away(reason) || reason == v1::REASON_INCOMPATIBLE;
     if (refused && has_untried_destination()) return kFirstBackoff;
     const bool legacy = reason == v1::REASON_LEGACY_REGROWTH;
     const auto doubled = [](Duration first, uint32_t times) { return first * (1 << std::min(times, 12u)); };
@@ -515,6 +523,9 @@ class Steering {
       return failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why).failure();
     }
     if (migration().state() == v1::Migration::QUEUED) return std::nullopt;
+    const v1::Failure* defect = reports_.defect_of(*fleet_.vm(vm_.name()));
+    if (defect && defect->reason() == v1::REASON_VM_BLOCKED && was_turned_away(migration().failure().reason()))
+      return *defect;
     if (age() >= deadline()) return migration().has_failure() ? migration().failure() : out_of_time().failure();
     revisit_in(deadline() - age());
     return std::nullopt;
@@ -572,18 +583,13 @@ class Steering {
           failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why, "start the migration again").failure());
     }
     if (needs_source && !is_timed_by(*source) && reports_.awaits_clock_of(*source)) return await_source();
-    const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
-    const bool down = migration::is_down_after_failed_start(vm_) || migration::is_powered_off(vm_);
-    // An agent of an older version does not record that a VM runs.
-    const bool said_to_run = vm_.running_run() == source->record.run() || !source->record.has_machine();
-    const bool started = said_to_run && vm_.epoch_run() != 0 && vm_.start_failures().empty();
-    if (!source_clean || !(started || down)) return;
-    if (!wait_for_rival_copies(vm_, context_).empty()) return revisit_in(kLookForHostsEvery);
+    if (const auto blocker = awaited_blocker(*fleet_.vm(vm_.name()), context_, reports_))
+      return blocker->effect == Blocker::kHolds ? revisit_in(kLookForHostsEvery) : void();
     if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
 
     const Wish wish = wish_to_migrate();
     const Placement::Choice choice = choose_destination(wish);
-    if (choice.host) return down ? restart_on(*choice.host) : open_attempt(*source, *choice.host);
+    if (choice.host) return has_no_process(vm_) ? restart_on(*choice.host) : open_attempt(*source, *choice.host);
     if (!record().pinned() && migration().makes_room_for().empty()) course_.clearing = placement_.clearing_for(wish);
     if (course_.clearing) return revisit_in(kLookForRoomEvery);
     if (has_waited_enough_for_its_destination(*source)) {

@@ -32,6 +32,8 @@ struct Course {
   const Host* placed = nullptr;
   // It fits nowhere, and these moves would make room.
   std::optional<Clearing> clearing;
+  // A destination could not take it, which may be the VM's own fault. Its owner should be asked.
+  bool inspect = false;
   // It should be looked at again after this long, even if nothing changes.
   std::optional<Duration> revisit;
   // For the log.

@@ -97,7 +97,7 @@ bool GroupRepair::leaves_first(const Vm& rival, const Vm& vm) const {
 }
 
 bool GroupRepair::can_move(const Vm& vm) const {
-  if (!vm.record.migration().empty() || !vm.owner->up()) return false;
+  if (!vm.owner->up() || !placement_.is_free_to_move(vm)) return false;
   const auto failed_lately = [this](const std::string& name) {
     const Migration& migration = *context_.fleet.migration(name);
     return !migration.stored().separates_from().empty() && !has_moved(migration.stored()) &&

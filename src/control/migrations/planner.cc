@@ -1,6 +1,7 @@
 // Reviews each VM that something has happened to, with one write in flight for each.
 #include "control/migrations/planner.h"
 
+#include "control/condition/condition.h"
 #include "control/migrations/pacing.h"
 #include "control/migrations/recovery.h"
 #include "control/migrations/schedule.h"
@@ -217,7 +218,7 @@ bool Planner::may_leave_queue(const Vm& vm, const v1::Migration& migration) {
 // A source serves its attempts by priority and then by deadline, so those that come later are not in the way.
 bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) const {
   // One with no process has no state to send.
-  if (migration::is_down_after_failed_start(vm.record) || migration::is_powered_off(vm.record)) return true;
+  if (has_no_process(vm.record)) return true;
   const Host& source = *vm.owner;
   const uint64_t due_ms = context_.clock.now_ms() + migration.settings().deadline_ms();
   const int32_t urgency = urgency_of(migration, context_.fleet);
@@ -287,6 +288,7 @@ void Planner::review(const Vm& vm, bool redirect) {
   const bool may_start = queued && may_leave_queue(vm, migration->stored());
   advance_in_turn(vm, course, may_start);
   stalled_starts_.steer(vm, course);
+  if (course.inspect) inspect(vm);
   if (course.clearing) room_maker_.begin(vm, course);
   // Those that wait for room after a fence look again together, so that room which is freed goes by priority too.
   if (course.revisit > 0s && vm.owner->record.fenced())

@@ -27,6 +27,8 @@ class Planner : public Fleet::Listener {
   void on_obstacle(const std::string& name);
   // The VMs of fenced hosts that are less urgent than this leave the room to those that are about to join them.
   std::function<int32_t()> priority_awaited = [] { return INT32_MIN; };
+  // See Course::inspect.
+  std::function<void(const Vm&)> inspect = [](const Vm&) {};
 
   // Creates a migration and opens its first attempt in one write, or records that the VM fits nowhere.
   // Returns false, having done nothing, if the VM must wait.

@@ -179,10 +179,6 @@ Duration time_due(const Vm& vm, const Drain& drain, const Context& context) {
   return time_due_since(vm, announced_on(*vm.owner, drain, context), drain.stored().overrides(), context);
 }
 
-bool can_leave_its_host(const Vm& vm) {
-  return vm.owner->up() || (migration::is_powered_off(vm.record) && !vm.owner->record.fenced());
-}
-
 int32_t urgency_of(const v1::Migration& migration, const Fleet& fleet) {
   const int32_t own =
       urgency_under_drains(migration.priority(), migration.overrides(), fleet.vm(migration.vm()), fleet);

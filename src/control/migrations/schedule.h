@@ -33,9 +33,6 @@ Duration wait_under_new_drain(const Vm& vm, const v1::Overrides& overrides, cons
 // For how long the VM's notice and window have allowed the drain to move it, without a break.
 Duration time_due(const Vm& vm, const Drain& drain, const Context& context);
 
-// A stopped guest has no state to send, so its host may be unreachable. The VMs of a fenced one are recovered instead.
-bool can_leave_its_host(const Vm& vm);
-
 // A migration is as urgent as whatever waits for it: a drain of its source, or the VM that it makes room for.
 int32_t urgency_of(const v1::Migration& migration, const Fleet& fleet);
 

@@ -23,13 +23,9 @@ double lack(const Resources& free, const Resources& wanted) {
 }
 
 // One whose last migration failed is left alone, so no VM is disturbed again and again.
-bool may_be_moved_aside(const Vm& vm, const Vm& newcomer, const Fleet& fleet) {
+bool may_be_moved_aside(const Vm& vm, const Fleet& fleet) {
   const cluster::VmRecord& record = vm.record;
-  const bool at_rest =
-      record.migration().empty() && !migration::has_leftover(record, HostName{record.owner()}) && !record.deleting();
-  const bool runs = record.epoch_run() != 0 && record.start_failures().empty();
   const bool stopped = migration::is_powered_off(record);
-  if (!at_rest || !(runs || stopped) || record.generation() != newcomer.record.generation()) return false;
   // Nobody could have given it notice.
   if (!stopped && (record.policy().notice_ms() != 0 || record.policy().has_window())) return false;
   const Names& earlier = fleet.migrations_of_vm(vm.name);
@@ -40,10 +36,11 @@ bool may_be_moved_aside(const Vm& vm, const Vm& newcomer, const Fleet& fleet) {
 }
 
 // It leaves the draft as it was if the host cannot be cleared.
-std::optional<Clearing> clear(const Host& host, const Wish& wish, Draft& draft, const Fleet& fleet) {
+std::optional<Clearing> clear(const Host& host, const Wish& wish, Draft& draft, const Fleet& fleet,
+                              const IsFreeToMove& is_free) {
   std::vector<const Vm*> movable;
   std::ranges::copy_if(host.vms, std::back_inserter(movable), [&](const Vm* vm) {
-    return vm->owner == &host && !draft.has_moved(*vm) && may_be_moved_aside(*vm, *fleet.vm(wish.vm), fleet);
+    return vm->owner == &host && !draft.has_moved(*vm) && may_be_moved_aside(*vm, fleet) && is_free(*vm);
   });
   Clearing clearing{&host};
   Resources free = draft.room_on(host)->free;
@@ -66,7 +63,8 @@ std::optional<Clearing> clear(const Host& host, const Wish& wish, Draft& draft, 
 
 }  // namespace
 
-std::optional<Clearing> ClearingSearch::run(const Wish& wish, Draft& draft, const Fleet& fleet) {
+std::optional<Clearing> ClearingSearch::run(const Wish& wish, Draft& draft, const Fleet& fleet,
+                                            const IsFreeToMove& is_free) {
   std::pair key{wish.need, wish.source && draft.room_on(*wish.source) ? wish.source : nullptr};
   const int64_t memory_bytes = std::exchange(key.first.resources.memory_bytes, 0);
   if (const auto known = in_vain_.find(key); known != in_vain_.end() && known->second <= memory_bytes) return {};
@@ -79,7 +77,7 @@ std::optional<Clearing> ClearingSearch::run(const Wish& wish, Draft& draft, cons
   std::ranges::stable_sort(hosts, {}, [](const auto& host) { return host.first; });
   hosts.resize(std::min(hosts.size(), kMostHostsTried));
   for (const auto& [lacking, host] : hosts) {
-    if (auto clearing = clear(*host, wish, draft, fleet)) return clearing;
+    if (auto clearing = clear(*host, wish, draft, fleet, is_free)) return clearing;
   }
   if (wish.rivals.empty()) in_vain_[key] = memory_bytes;
   return std::nullopt;

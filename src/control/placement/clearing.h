@@ -1,6 +1,8 @@
 // Finds room for a VM that fits nowhere, by moving a few others off one host.
 #pragma once
 
+#include <functional>
+
 #include "control/placement/draft.h"
 
 namespace baton::control {
@@ -18,11 +20,14 @@ struct Clearing {
   std::vector<Move> moves;
 };
 
+// See blockers.h.
+using IsFreeToMove = std::function<bool(const Vm&)>;
+
 // It remembers which searches were in vain, so it is valid only until there is more room.
 class ClearingSearch {
  public:
   // The moves are made in the draft too.
-  std::optional<Clearing> run(const Wish& wish, Draft& draft, const Fleet& fleet);
+  std::optional<Clearing> run(const Wish& wish, Draft& draft, const Fleet& fleet, const IsFreeToMove& is_free);
 
  private:
   // The least memory, by the rest of the need and by the source if that takes VMs.

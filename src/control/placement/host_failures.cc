@@ -44,7 +44,11 @@ void HostFailures::on_host(const Host& host) {
 void HostFailures::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
   // What is there when the mirror is first read may be of any age.
   if (!fleet_.ready()) return;
-  if (!vm || vm->record.owner() != before.owner()) tried_in_vain_.erase(before.name());
+  if (!vm || vm->record.owner() != before.owner()) {
+    if (vm && before.attempt().destination() == vm->record.owner()) blame_those_that_turned_away(*vm);
+    tried_in_vain_.erase(before.name());
+    turned_away_.erase(before.name());
+  }
   if (!vm) {
     if (failed_starts_.erase(before.name()) == 0) return;
     for (auto& [host, failure] : failures_) {
@@ -87,8 +91,25 @@ void HostFailures::on_ending(const Vm& vm) {
       return note(ending.destination(), {.source = ending.source()}, kAfterALostAttempt, std::move(what));
     case v1::REASON_CANCELLED:
       return;
+    case v1::REASON_START_FAILED:
+      if (auto& hosts = turned_away_[vm.name]; hosts.size() < kMostHostsRemembered)
+        hosts[ending.destination()] = std::move(what);
+      [[fallthrough]];
     default:
       tried_in_vain_[vm.name][ending.destination()] = clock_.now_ms();
+  }
+}
+
+// A later migration may succeed because the VM has been mended.
+void HostFailures::on_migration(const Migration& migration) {
+  if (migration.stored().state() == v1::Migration::FAILED) turned_away_.erase(migration.stored().vm());
+}
+
+void HostFailures::blame_those_that_turned_away(const Vm& vm) {
+  auto* hosts = find(turned_away_, vm.name);
+  if (!hosts) return;
+  for (const auto& [host, what] : *hosts) {
+    if (host != vm.owner->name) note(host, {.least_memory_bytes = vm.resources.memory_bytes}, kAfterARefusal, what);
   }
 }
 

@@ -72,6 +72,9 @@ class HostFailures : public Fleet::Listener {
   void on_host(const Host& host) override;
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_ending(const Vm& vm);
+  void on_migration(const Migration& migration) override;
+  // The VM has arrived on another host, so those that could not start its process were at fault.
+  void blame_those_that_turned_away(const Vm& vm);
   void on_running(const Vm& vm, const std::string& came_from);
   void note(const std::string& host_name, const Scope& scope, Duration at_least, std::string what);
   const Failure* last_of(const Host& host) const;
@@ -84,6 +87,8 @@ class HostFailures : public Fleet::Listener {
   std::map<std::string, FailedStarts> failed_starts_;
   // By VM, since it last moved, and by destination: when an attempt last failed in a way that says nothing of others.
   std::map<std::string, std::map<std::string, uint64_t>> tried_in_vain_;
+  // By VM and by destination, while it is open which of the two is at fault: what happened, in words.
+  std::map<std::string, std::map<std::string, std::string>> turned_away_;
   // The last two hosts of each rack to fail, the earlier first.
   std::map<std::string, std::array<InRack, 2>> racks_;
 };

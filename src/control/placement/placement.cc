@@ -150,7 +150,7 @@ std::optional<Clearing> Placement::clearing_for(const Wish& wish) const {
   if (expected_.find(wish.need, [&](const Host& host) { return wish.always_excludes(host); })) return std::nullopt;
   if (awaits_a_rival(wish)) return std::nullopt;
   Draft draft(open_);
-  return clearings_.run(wish, draft, fleet_);
+  return clearings_.run(wish, draft, fleet_, is_free_to_move);
 }
 
 Placement::Candidate Placement::best_in_rack(const std::set<HostRank>& hosts, const Search& wish, int& patience) const {

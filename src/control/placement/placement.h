@@ -130,6 +130,8 @@ class Placement : public Fleet::Listener {
   uint64_t releases() const { return releases_; }
   // The host's room may have changed.
   std::function<void(const Host&)> on_recount = [](const Host&) {};
+  // Only such a VM is moved to make room for another.
+  IsFreeToMove is_free_to_move = [](const Vm&) { return true; };
   // The VMs that drains have yet to place. Room that they cannot do without is kept for them.
   Demand& waiting() { return reserves_.waiting; }
   // What a draining host's open attempts have yet to send.

@@ -224,6 +224,7 @@ void Placement::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*
     if (vm) reserves_.running.add(Need::to_boot(vm->record.spec()));
   }
   if (!vm) return;
+  if (before.running_run() != vm->record.running_run()) clearings_ = {};
   for (auto next = holds_.lower_bound({vm->name}); next != holds_.end() && next->first.vm == vm->name;) {
     const auto& [id, hold] = *next++;
     if (hold.host->vms.contains(vm)) release(HoldId{id});

@@ -85,7 +85,8 @@ const Room* find_dealt_room(const Wish& wish, Group& group, Rests& rests, Draft&
 
 // Returns the VMs that found no host. Those with the fewest kinds of host to choose from go first, and of those the
 // largest. Those that were dealt no slot go last.
-std::vector<Wish> deal_out(std::vector<Group> groups, Rests& rests, Draft& draft, const Fleet& fleet) {
+std::vector<Wish> deal_out(std::vector<Group> groups, Rests& rests, Draft& draft, const Fleet& fleet,
+                           const IsFreeToMove& is_free) {
   struct Turn {
     bool has_no_slot;
     Group* group;
@@ -109,7 +110,7 @@ std::vector<Wish> deal_out(std::vector<Group> groups, Rests& rests, Draft& draft
     Wish wish{.need = Need::to_migrate(*turn.vm), .vm = turn.vm->name, .rivals = {turn.vm->name, policy, fleet}};
     for (const auto& [rival, host] : placed_by_group[policy.group()]) wish.rivals.add(*rival, *host, /*stays=*/true);
     const Room* room = find_dealt_room(wish, *turn.group, rests, draft);
-    const Host* host = room ? room->host : clearings.run(wish, draft, fleet).value_or(Clearing{}).host;
+    const Host* host = room ? room->host : clearings.run(wish, draft, fleet, is_free).value_or(Clearing{}).host;
     if (host && !policy.group().empty()) placed_by_group[policy.group()][turn.vm] = host;
     host ? draft.take(*host, turn.vm->resources) : unplaced.push_back(std::move(wish));
   }
@@ -168,7 +169,7 @@ Placement::Unplaced Placement::rehearse(const Names& hosts, const Names& landing
 
   const auto is_left = [](const auto& rest) { return rest.second.hosts > 0; };
   Unplaced unplaced;
-  for (const Wish& wish : deal_out(std::move(groups), rests, draft, fleet_)) {
+  for (const Wish& wish : deal_out(std::move(groups), rests, draft, fleet_, is_free_to_move)) {
     const Vm* vm = fleet_.vm(wish.vm);
     const Need& need = wish.need;
     if (const Room* room = draft.find({.need = need}); room && wish.rivals.near(*room->host)) {

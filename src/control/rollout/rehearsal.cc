@@ -39,16 +39,19 @@ std::string why_copy_holds_back(const Host& host, const Context& context) {
   return "";
 }
 
+std::vector<const Host*> hosts_to_rehearse(const Names& hosts, const Fleet& fleet) {
+  std::vector<const Host*> fullest;
+  for (const std::string& name : hosts) fullest.push_back(fleet.host(name));
+  std::ranges::stable_sort(fullest, std::greater{}, &Host::taken);
+  fullest.resize(std::min(fullest.size(), kMostRehearsed));
+  return fullest;
+}
+
 v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Context& context, const Reports& reports,
                              const Views& views, SpareRoom& spare_room) {
   const Fleet& fleet = context.fleet;
-  std::vector<const Host*> fullest;
-  for (const std::string& name : hosts) {
-    fullest.push_back(fleet.host(name));
-    rollout.set_vms_to_move(rollout.vms_to_move() + fullest.back()->owned);
-  }
-  std::ranges::stable_sort(fullest, std::greater{}, &Host::taken);
-  fullest.resize(std::min(fullest.size(), kMostRehearsed));
+  for (const std::string& name : hosts) rollout.set_vms_to_move(rollout.vms_to_move() + fleet.host(name)->owned);
+  const std::vector<const Host*> fullest = hosts_to_rehearse(hosts, fleet);
   v1::Drain each;
   *each.mutable_settings() = rollout.settings();
   *each.mutable_overrides() = rollout.overrides();

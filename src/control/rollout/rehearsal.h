@@ -17,6 +17,9 @@ std::string why_reserve_holds_back(const std::string& host, uint32_t reserve_per
 // A drain leaves an unrecorded copy behind, and its host is not safe to reboot. Empty unless one awaits an operator.
 std::string why_copy_holds_back(const Host& host, const Context& context);
 
+// The fullest of them, as many as a dry run has time for.
+std::vector<const Host*> hosts_to_rehearse(const Names& hosts, const Fleet& fleet);
+
 // The answer to a dry run. It tries the reserve and a drain for each host by itself, in the fleet as it is now.
 v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Context& context, const Reports& reports,
                              const Views& views, SpareRoom& spare_room);

@@ -18,6 +18,7 @@ int tries_allowed(v1::Reason reason) {
     case v1::REASON_PAUSE_BUDGET:
     case v1::REASON_LEGACY_REGROWTH:
     case v1::REASON_INCOMPATIBLE:
+    case v1::REASON_VM_BLOCKED:
       return 1;
     case v1::REASON_DEADLINE:
       return 2;
@@ -33,7 +34,8 @@ int tries_allowed(v1::Reason reason) {
 // tried is forgotten in time, so those have a limit. It leaves a try for every host.
 int tries_allowed_beside_room(v1::Reason reason, const Fleet& fleet) {
   if (reason == v1::REASON_NO_CAPACITY) return std::numeric_limits<int>::max();
-  return reason == v1::REASON_PEER_LOST ? 20 + static_cast<int>(fleet.hosts().size()) : tries_allowed(reason);
+  const bool may_be_the_hosts = reason == v1::REASON_PEER_LOST || reason == v1::REASON_START_FAILED;
+  return may_be_the_hosts ? 20 + static_cast<int>(fleet.hosts().size()) : tries_allowed(reason);
 }
 
 // Its host's part then depends on what the other hosts have left, and may be less than the VM's state regrows by.
@@ -75,6 +77,8 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
     // With no attempt, it is a verdict on the hosts as they were then, and not on the VM.
     const bool found_no_host = latest->reason() == v1::REASON_INCOMPATIBLE && migration.attempts() == 0;
     const v1::Reason reason = found_no_host ? v1::REASON_NO_CAPACITY : latest->reason();
+    // Nothing announces that a host's memory is free again, so only another try can show it.
+    if (reason == v1::REASON_NO_CAPACITY && drain.stored().limits().wait_for_room()) continue;
     const int count = ++failures[reason];
     const bool lacked_bandwidth = reason == v1::REASON_DEADLINE || reason == v1::REASON_STALLED;
     if (lacked_bandwidth && count == tries_allowed(reason) && !drain.record.out_of_time() &&

@@ -1,43 +1,17 @@
-// Compares a VM's size and its devices' declared times with the deadline and the pause budget.
+// Adds to a VM's blockers what its size and its links rule out.
 #include "control/status/feasibility.h"
 
 #include <fmt/core.h>
 
 #include "base/bit_rate.h"
 #include "control/bandwidth/allocator.h"
+#include "control/condition/blockers.h"
 #include "control/migrations/default_deadline.h"
 #include "control/migrations/schedule.h"
 #include "control/migrations/vm_policy.h"
-#include "hypervisor/shape.h"
-#include "migration/allowance.h"
-#include "migration/convergence/situation.h"
 #include "migration/ending.h"
-#include "migration/ownership/record.h"
-#include "migration/warnings.h"
 
 namespace baton::control {
-namespace {
-
-// Each of these may pass, but nothing says when.
-std::optional<v1::Failure> why_stuck(const Vm& vm, const Context& context, const Reports& reports) {
-  const auto failure = [&](v1::Reason reason, const std::string& why) {
-    return migration::failed_ending(reason, migration::Retry::kMayHelp, why, "see `baton vm show " + vm.name + "`")
-        .failure();
-  };
-  if (!context.is_current(vm.record))
-    return failure(v1::REASON_PEER_LOST, "it has been neither found nor recovered since the store lost records");
-  if (const auto* obstacle = reports.claim_obstacle(vm)) return failure(v1::REASON_PEER_LOST, obstacle->why());
-  if (const std::string warning = reports.warning_on(vm); warning.find(migration::kCannotMigrate) != std::string::npos)
-    return failure(v1::REASON_DEVICE, warning);
-  if (const auto& starts = vm.record.start_failures(); !starts.empty() && !vm.record.deleting())
-    return failure(v1::REASON_NO_CAPACITY, migration::describe(*starts.rbegin()));
-  const cluster::Attempt& attempt = vm.record.attempt();
-  if (attempt.state() != cluster::Attempt::ASKED) return std::nullopt;
-  return failure(v1::REASON_PEER_LOST,
-                 fmt::format("host {} has yet to say whether it runs the VM", attempt.destination()));
-}
-
-}  // namespace
 
 Feasibility::Feasibility(const v1::Drain& drain, Names hosts, const Context& context, const Reports& reports)
     : context_(context),
@@ -91,7 +65,9 @@ Feasibility::Limit Feasibility::slowest_limit(const Host& source) const {
 }
 
 std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& source) {
-  if (migration::is_powered_off(vm.record) && context_.is_current(vm.record)) return std::nullopt;
+  const v1::Settings strict = within_budget(settings_, vm.record.policy(), overrides_);
+  if (auto failure = foreseen_failure(vm, strict, context_, reports_); failure || has_no_process(vm.record))
+    return failure;
   if (auto obstacle = obstacle_to_one_migration(vm, source); obstacle || time_limit_ == 0s) return obstacle;
   const auto too_late = [&](const std::string& why, const std::string& advice) {
     const std::string detail = fmt::format("{}, and the time limit is {}", why, to_string(time_limit_));
@@ -114,18 +90,6 @@ std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& so
 // Pages of zeros are not sent, but only the source knows how many there are. So the whole VM counts.
 std::optional<v1::Failure> Feasibility::obstacle_to_one_migration(const Vm& vm, const Host& source) const {
   using migration::failed_ending;
-  if (auto stuck = why_stuck(vm, context_, reports_)) return stuck;
-  const v1::Settings strict = within_budget(settings_, vm.record.policy(), overrides_);
-  const Duration budget = std::min(from_ms(strict.pause_budget_ms()), migration::guest_allowance(strict));
-  const Duration pause = hypervisor::stop_time(vm.record.spec()) + hypervisor::resume_time(vm.record.spec());
-  if (!migration::fits_budget(pause, budget)) {
-    return failed_ending(
-               v1::REASON_PAUSE_BUDGET, migration::Retry::kUseless,
-               fmt::format("its devices take {} to stop and resume, and the budget is {}, less a fifth to spare",
-                           to_string(pause), to_string(budget)),
-               "allow a longer pause")
-        .failure();
-  }
   const Limit limit = slowest_limit(source);
   const Duration deadline =
       settings_.has_deadline_ms() ? from_ms(settings_.deadline_ms()) : longest_default_deadline(vm);

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "control/bandwidth/bandwidth.h"
+#include "control/condition/blockers.h"
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/course.h"
 #include "control/migrations/group_repair.h"
@@ -38,7 +39,7 @@ std::string wait_to_separate(const Vm& vm, const Context& context) {
                      rival->owner == vm.owner ? "on host " + vm.owner->name : "in rack " + vm.owner->spec().rack());
 }
 
-// No attempt is opened from or to a host that has yet to clean up after another.
+// No attempt is opened to a host that has yet to clean up after another.
 std::string wait_for_cleanup(const Migration& migration, const Vm& vm, const Fleet& fleet, const Placement& placement) {
   for (const cluster::Leftover& leftover : vm.record.leftovers()) {
     const Host* host = fleet.host(leftover.host());
@@ -48,8 +49,7 @@ std::string wait_for_cleanup(const Migration& migration, const Vm& vm, const Fle
         migration.record.pinned()
             ? host->name == migration.stored().destination()
             : !placement.choose(wish).host && placement.consider(*host, wish.need).reason == v1::REASON_NONE;
-    if (host == vm.owner || is_only_destination)
-      return fmt::format("waiting for host {} to clean up after an earlier attempt", host->name);
+    if (is_only_destination) return fmt::format("waiting for host {} to clean up after an earlier attempt", host->name);
   }
   return "";
 }
@@ -93,52 +93,33 @@ v1::Host Views::of(const Host& host) const {
   return view;
 }
 
-// An armed attempt whose source is gone may have been granted, whether or not the source got to ask.
-bool Views::in_doubt(const Vm& vm) const {
-  const cluster::Attempt::State state = vm.record.attempt().state();
-  return state == cluster::Attempt::ASKED || (state == cluster::Attempt::ARMED && !vm.owner->up());
-}
-
 std::string Views::doubt_of(const Vm& vm) const {
   const bool asked = vm.record.attempt().state() == cluster::Attempt::ASKED;
   return waiting_for_host(asked ? vm.record.attempt().destination() : vm.record.owner(), "say whether it runs the VM");
 }
 
-bool Views::is_missing(const Vm& vm) const {
-  return vm.record.missing_in() == context_.store.position().generation();
-}
-
-bool Views::is_held(const Vm& vm) const {
-  // The voters witness a new owner within moments, if enough of them are up.
-  const auto& voters = fleet_.quorum().voters();
-  const auto up =
-      std::ranges::count_if(voters, [&](const auto& name) { return fleet_.host(name) && fleet_.host(name)->up(); });
-  if (!context_.awaits_majority() && 2 * up >= voters.size()) return false;
-  return context_.holds_start(vm) && vm.owner->up() && !is_said_to_run(vm);
-}
-
 bool Views::awaits_voters(const Vm& vm) const {
-  return is_held(vm) || (context_.holds_start(vm) && vm.owner->up() && !is_said_to_run(vm) && quorum_.awaited() > 0);
+  if (!context_.holds_start(vm) || !vm.owner->up() || is_said_to_run(vm, reports_)) return false;
+  return condition_of(vm) == Condition::kHeld || quorum_.awaited() > 0;
 }
 
 std::string Views::wait_after_restore(const Vm& vm) const {
+  const bool is_missing = vm.record.missing_in() == context_.store.position().generation();
   if (vm.record.deleting()) {
     const std::string sign = sign_of_running_elsewhere(vm.record, context_);
     if (!sign.empty()) return "the store was restored, and the VM may have moved since the backup: " + sign;
   }
   for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
-    if (still_counts(host, *copy, context_) && (is_missing(vm) || copy->silent()))
-      return advice_on(host, *copy, context_);
+    if (still_counts(host, *copy, context_) && (is_missing || copy->silent())) return advice_on(host, *copy, context_);
   }
   for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
     if (vm.owner->up() || !awaits_owner(fleet_.hosts().at(host), *copy, context_)) continue;
     return fmt::format("{}; or to keep the copy that host {} says it runs, `baton vm adopt {} --on {}`",
                        waiting_for_host(vm.owner->name, "say that it lacks the VM"), host, vm.name, host);
   }
-  if (!is_missing(vm) && vm.owner->up())
+  if (!is_missing && vm.owner->up())
     return fmt::format("waiting for host {} to confirm that it runs the VM", vm.owner->name);
-  if (!is_missing(vm))
-    return waiting_for_host(vm.owner->name, "say whether it runs the VM, since the store was restored");
+  if (!is_missing) return waiting_for_host(vm.owner->name, "say whether it runs the VM, since the store was restored");
   if (const absl::Status status = check_all_reported(/*for_a_name=*/false, context_); !status.ok()) {
     return fmt::format("no host has said that it runs the VM, and it may run on one that is away: {}",
                        std::string(status.message()));
@@ -155,35 +136,17 @@ std::string Views::wait_after_restore(const Vm& vm) const {
       vm.name);
 }
 
-v1::Vm::State Views::state_of(const Vm& vm) const {
-  const v1::Vm::State state = state_if_responsive(vm);
-  return state == v1::Vm::RUNNING && reports_.is_unresponsive(vm) ? v1::Vm::UNKNOWN : state;
-}
-
-v1::Vm::State Views::state_if_responsive(const Vm& vm) const {
-  const Migration* moving = fleet_.migration(vm.record.migration());
-  if (vm.record.deleting() || (moving && moving->record.deletes_vm())) return v1::Vm::DELETING;
-  if (!context_.is_current(vm.record)) return is_missing(vm) ? v1::Vm::MISSING : v1::Vm::UNKNOWN;
-  if (migration::is_powered_off(vm.record)) return v1::Vm::STOPPED;
-  if (in_doubt(vm)) return v1::Vm::IN_DOUBT;
-  if (is_held(vm)) return v1::Vm::UNKNOWN;
-  if (!vm.owner->up()) return v1::Vm::UNKNOWN;
-  if (migration::owners_start_failure(vm.record)) return v1::Vm::FAILED;
-  if (!is_said_to_run(vm) && !(reports_.is_unresponsive(vm) && vm.record.migration().empty())) return v1::Vm::STARTING;
-  return vm.record.migration().empty() ? v1::Vm::RUNNING : v1::Vm::MIGRATING;
-}
-
-bool Views::is_said_to_run(const Vm& vm) const {
-  if (vm.record.running_run() == vm.owner->record.run()) return true;
-  // An agent of an older version says so only in a heartbeat.
-  return !vm.owner->record.has_machine() && reports_.of_vm(vm.name).epoch >= vm.record.epoch();
-}
-
 v1::Vm Views::of(const Vm& vm) const {
   v1::Vm view;
   view.set_name(vm.name);
   *view.mutable_spec() = vm.record.spec();
-  view.set_state(state_of(vm));
+  const Condition condition = condition_of(vm);
+  view.set_state(control::state_of(vm, condition));
+  view.set_down(std::string(traits_of(condition).down));
+  for (Blocker& blocker : blockers_of(vm, context_, reports_)) {
+    if (blocker.effect != Blocker::kDelays && condition != Condition::kDeleting)
+      *view.add_blockers() = std::move(blocker.failure);
+  }
   view.set_host(vm.record.owner());
   view.set_epoch(vm.record.epoch());
   view.set_migration(vm.record.migration());
@@ -195,7 +158,7 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(wait_after_restore(vm));
   } else if (const cluster::ClaimObstacle* obstacle = reports_.claim_obstacle(vm)) {
     view.set_waiting_for(obstacle->why());
-  } else if (in_doubt(vm)) {
+  } else if (is_in_doubt(vm)) {
     view.set_waiting_for(doubt_of(vm));
   } else if (awaits_voters(vm)) {
     view.set_waiting_for(fmt::format(
@@ -251,7 +214,7 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
   if (!migration.record.released_vm()) {
     if (!context_.is_current(vm.record) || awaits_voters(vm)) return of(vm).waiting_for();
     if (const cluster::ClaimObstacle* obstacle = reports_.claim_obstacle(vm)) return obstacle->why();
-    if (in_doubt(vm)) return doubt_of(vm);
+    if (is_in_doubt(vm)) return doubt_of(vm);
   }
   const auto unclean = unclean_hosts(migration.record, vm.record);
   if (migration.stored().state() == v1::Migration::CLEANING_UP) {
@@ -274,9 +237,8 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
     const Duration wait = wait_for_schedule(vm, migration.record, context_);
     if (wait > 0s) return "waiting: " + describe_wait(vm, wait, context_);
   }
-  if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) return wait;
-  if (vm.record.epoch_run() == 0 || migration.record.restarts()) return "waiting for the VM to boot";
-  if (std::string wait = wait_for_rival_copies(vm.record, context_); !wait.empty()) return wait;
+  if (const auto blocker = awaited_blocker(vm, context_, reports_)) return blocker->failure.detail();
+  if (migration.record.restarts()) return "waiting for the VM to boot";
   if (std::string wait = wait_for_cleanup(migration, vm, fleet_, placement_); !wait.empty()) return wait;
   if (std::string wait = migration.record.pinned() ? "" : wait_for_room(vm); !wait.empty()) return wait;
   if (migration.stored().attempts() > 0) return "waiting for its next attempt, and a destination with room";
@@ -301,7 +263,7 @@ v1::Migration Views::of(const Migration& migration) const {
     view.mutable_tally()->set_pause_us(migration.record.destination_pause_us());
   const Vm* vm = fleet_.vm(view.vm());
   if (is_finished(view) || !vm) return view;
-  view.set_in_doubt(in_doubt(*vm) && !migration.record.released_vm());
+  view.set_in_doubt(is_in_doubt(*vm) && !migration.record.released_vm());
   view.set_waiting_for(wait_of(migration, *vm));
   return view;
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "control/condition/condition.h"
 #include "control/hosts/quorum.h"
 #include "control/hosts/reports.h"
 #include "control/placement/placement.h"
@@ -25,9 +26,8 @@ class Views {
   v1::Vm of_vm_in(const cluster::Receipt& receipt) const;
 
   static v1::Host::State state_of(const Host& host);
-  v1::Vm::State state_of(const Vm& vm) const;
-  // The same, but a VM whose process hangs counts as running.
-  v1::Vm::State state_if_responsive(const Vm& vm) const;
+  Condition condition_of(const Vm& vm) const { return control::condition_of(vm, context_, reports_); }
+  v1::Vm::State state_of(const Vm& vm) const { return control::state_of(vm, condition_of(vm)); }
   // Of an unfinished drain, by what this controller has heard. The API shows the ProgressBoard's percentage instead.
   const v1::Drain& recent_count(const Drain& drain) const;
   // For how long a running drain has moved no VM, though notice and windows allowed it to.
@@ -50,14 +50,7 @@ class Views {
     Time stale_at;
   };
 
-  bool in_doubt(const Vm& vm) const;
-  // By the present run of its owner.
-  bool is_said_to_run(const Vm& vm) const;
-  // Its record predates a restore, and its owner is known not to run it.
-  bool is_missing(const Vm& vm) const;
-  // It is down, and may not start until more hosts have attached: see quorum.h.
-  bool is_held(const Vm& vm) const;
-  // The same, or they are up and have yet to sync.
+  // It is down, and may not start until more voters have attached or have synced: see quorum.h.
   bool awaits_voters(const Vm& vm) const;
   std::string wait_after_restore(const Vm& vm) const;
   std::string doubt_of(const Vm& vm) const;

@@ -1,6 +1,7 @@
 // A drain as the API shows it: its counts, its blockers, and how long it has left.
 #include <fmt/core.h>
 
+#include "control/condition/blockers.h"
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/schedule.h"
 #include "control/status/drain_forecast.h"
@@ -62,14 +63,6 @@ Names landing_on(const Names& hosts, const Fleet& fleet) {
     }
   }
   return vms;
-}
-
-v1::Failure source_is_down(const Host& host) {
-  v1::Failure failure;
-  failure.set_reason(v1::REASON_PEER_LOST);
-  failure.set_detail(fmt::format("host {} is {}", host.name, host.record.fenced() ? "fenced" : "unreachable"));
-  failure.set_advice("a VM can migrate only from a host that is up");
-  return failure;
 }
 
 v1::Failure voters_are_away(const Quorum& quorum) {
@@ -268,7 +261,8 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     }
   }
   if (census.queued) {
-    if (std::string wait = wait_for_rival_copies(census.queued->record, context_); !wait.empty()) return wait;
+    if (const auto blocker = awaited_blocker(*census.queued, context_, reports_))
+      return fmt::format("VM {}: {}", census.queued->name, blocker->failure.detail());
     if (std::string wait = wait_for_room(*census.queued); !wait.empty()) return wait;
   }
   for (const std::string& name : fleet_.unfinished_migrations()) {
@@ -440,22 +434,19 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, Feasibility& fea
   const auto for_all = quorum_.is_lost() ? std::optional{voters_are_away(quorum_)} : std::nullopt;
   std::set<const Vm*> judged;
   for (const auto& [vm, failure] : placement_.rehearse(hosts, landing)) {
-    judged.insert(vm);
-    if (can_leave_its_host(*vm)) add_blocker(drain, vm->name, *vm->owner, failure);
+    if (can_leave_its_host(*vm) && judged.insert(vm).second) add_blocker(drain, vm->name, *vm->owner, failure);
   }
   for (const auto& name : hosts) {
     const Host& host = *fleet_.host(name);
     count_unrecorded_vms(drain, host, context_);
     Bytes bytes;
     for (const Vm* vm : host.vms) {
-      const bool would_start = vm->owner == &host ? can_leave_its_host(*vm) : host.up() && landing.contains(vm->name);
-      if (would_start && judged.insert(vm).second) {
-        const auto obstacle = for_all ? for_all : feasibility.obstacle_to(*vm, host);
-        if (obstacle) add_blocker(drain, vm->name, host, *obstacle);
-      }
-      if (vm->owner != &host) continue;
-      bytes += vm->size;
-      if (!can_leave_its_host(*vm)) add_blocker(drain, vm->name, host, source_is_down(host));
+      if (vm->owner == &host) bytes += vm->size;
+      // An attempt is withdrawn if it has lost a host before it was armed.
+      const bool may_land = host.up() && landing.contains(vm->name) && (vm->owner->up() || is_in_doubt(*vm));
+      if ((vm->owner != &host && !may_land) || !judged.insert(vm).second) continue;
+      const auto obstacle = for_all && can_leave_its_host(*vm) ? for_all : feasibility.obstacle_to(*vm, host);
+      if (obstacle) add_blocker(drain, vm->name, host, *obstacle);
     }
     drain.set_vms_total(drain.vms_total() + host.owned);
     allow_for(drain, bytes, lower(reports_.link_rate(name), feasibility.rate_of(host)));

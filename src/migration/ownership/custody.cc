@@ -318,8 +318,11 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
     tally.set_pause_us(to_us(found_pause_.length));
   }
   if (may_fail_it && !change.ending().has_failure()) {
-    change.mutable_ending()->MergeFrom(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
-                                                     "host " + host_.name.value + " restarted during the attempt"));
+    const bool lost_process = kind == Change::ASK && host_.run.is(record().attempt().source_run());
+    const char* what = lost_process ? " has lost the VM's process" : " restarted during the attempt";
+    change.mutable_ending()->MergeFrom(
+        failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "host " + host_.name.value + what));
+    change.mutable_ending()->set_blameless(kind != Change::REFUSE);
   }
   if (kind == Change::REFUSE && attempt == never_ran_) change.mutable_ending()->set_never_granted(true);
   return change;

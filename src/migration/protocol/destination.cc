@@ -163,6 +163,7 @@ void Destination::on_vm_event(const vm::Event& event, Actions& actions) {
   if (event.has_caught_up() && catching_up_ > 0) --catching_up_;
   if (event.has_verified()) on_verified(event.verified(), actions);
   if (event.has_pong() && --unanswered_pings_ == 0 && stage_ == Stage::kProbing) run(actions);
+  lacked_room_ |= event.lacks_room();
   if (event.corrupt()) {
     drop(failed_ending(v1::REASON_CHECKSUM, Retry::kMayHelp, event.failed(),
                        "check both hosts' memory and network cards"),
@@ -407,8 +408,9 @@ void Destination::on_process_lost(const std::string& trouble, Actions& actions) 
   // Whatever it did, it does no longer, and it never wrote to the journal.
   if (stage_ != Stage::kDropped) stage_ = std::min(stage_, Stage::kPrepared);
   // One that cannot be started, or finds no room, says so. One that ends without a word was killed.
-  const bool for_lack_of_room = stage_ < Stage::kReceiving && !trouble.empty();
-  drop(failed_ending(for_lack_of_room ? v1::REASON_NO_CAPACITY : v1::REASON_PEER_LOST, Retry::kMayHelp,
+  const v1::Reason why_not_started = lacked_room_ ? v1::REASON_NO_CAPACITY : v1::REASON_START_FAILED;
+  const bool never_started = stage_ < Stage::kReceiving && !trouble.empty();
+  drop(failed_ending(never_started ? why_not_started : v1::REASON_PEER_LOST, Retry::kMayHelp,
                      fmt::format("the VM's process on {} ended: {}", host_.name.value,
                                  trouble.empty() ? "it gave no reason" : trouble)),
        actions);

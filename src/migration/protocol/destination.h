@@ -176,6 +176,8 @@ class Destination {
   // Since the grant.
   bool lost_source_ = false;
   bool told_to_run_ = false;
+  // Its process has said that the host is short of memory.
+  bool lacked_room_ = false;
 
   Arrivals arrivals_;
   switchover::Responder responder_;

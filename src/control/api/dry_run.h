@@ -1,0 +1,19 @@
+// How a dry run of a drain or a rollout is answered: once the owners of its real guests have looked at them.
+#pragma once
+
+#include "control/parts.h"
+
+namespace baton::control {
+
+// `select` gives the hosts, or a refusal. `to_inspect` picks from them, and `rehearse` makes the answer for them.
+template <typename Response>
+void dry_run(Parts& parts, Reply<Response> reply, auto select, auto to_inspect, auto rehearse) {
+  parts.calls.when_fresh([=, &parts, reply = std::move(reply)](const absl::Status& status) {
+    const absl::StatusOr<Names> hosts = status.ok() ? select() : status;
+    if (!hosts.ok()) return reply(hosts.status());
+    // A host's record is never erased, so these outlast the wait.
+    parts.inspections.inspect_vms_of(to_inspect(*hosts), [=, hosts = *hosts] { reply(rehearse(hosts)); });
+  });
+}
+
+}  // namespace baton::control
