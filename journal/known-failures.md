@@ -13,7 +13,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | An unseen rollback starts an old journal | Fixed by a refusal, unless no write was marked | [Marks](bugs/unseen-rollback-starts-an-old-journal.md) |
 | With repeated epochs, a hidden paused copy resumes | Fixed for processes that began after the upgrade | [First tokens](bugs/hidden-paused-copy-resumes.md) |
 | Zeros pass for the torn end of a lone member's log | Fixed | [Within the log](bugs/store-of-one-cuts-its-log.md), and [at its end](bugs/zeros-end-a-lone-members-log.md) |
-| The store's checks miss a bad erasure or a lost write | Two ways fixed, and two open | [A short copy](bugs/short-copy-passes-a-disk-that-missed-the-commit.md), [an unchecked disk](bugs/paused-supervisors-disk-founds-without-a-write.md), [a lagging member](bugs/lagging-member-answers-from-a-bad-copy.md) |
+| The store's checks miss a bad erasure or a lost write | Fixed | [One rule for each kind](guarding-a-members-database.md); [a short copy](bugs/short-copy-passes-a-disk-that-missed-the-commit.md), [an unchecked disk](bugs/paused-supervisors-disk-founds-without-a-write.md), [a lagging member](bugs/lagging-member-answers-from-a-bad-copy.md) |
 | Controllers of 0.1.0 displace a put; old damage gets a checksum | Impossible | Those are the old programs' writes, which have no checksum |
 | **A VM or host is ended or stranded** | | |
 | A sound host is cut in a slow reboot, or with its agent down | Fixed; impossible after a crash | [It looks hung](bugs/slow-boot-after-a-crash-is-cut.md) |

@@ -8,7 +8,7 @@ said from then on that a confirmed key was absent. It was found while fixing [a 
 **Fix.** A member that serves notices when etcd has switched to another file, marks its copy as uncompared, and compares it. If the
 power fails before the mark is made, the other disks outvote it.
 
-**What is left.** It [answers clients until the comparison ends](lagging-member-answers-from-a-bad-copy.md).
+**What was left.** It [answered clients until the comparison ended](lagging-member-answers-from-a-bad-copy.md).
 
 **Test.** The script of this name.
 

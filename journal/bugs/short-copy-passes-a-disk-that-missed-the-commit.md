@@ -9,9 +9,8 @@ The leader's disk lost it, sent the joiner its database, and was lost in a power
 one leader's, so beside an uncompared copy, members of the latest term take in their whole logs. A sound copy then founds the store, and a short one is contradicted.
 A first version also waited for entries that write nothing, and for another joiner's old copy. `joiners-keep-each-other-from-serving` then failed now and then.
 
-**What is left.** The logs of joiners' old copies are not consulted, and disks of an earlier founding cannot be compared. So a write that only those have can still be missed.
-That takes a lost write, a power cut before the comparison and the loss of the sender's disk. `MemberRules.ACopyIsNotBorneOutByAnEarlierFoundingsDisk…` shows the second case in the rules,
-and is expected to fail. Neither has been shown on real processes.
+**What was left.** The logs of joiners' old copies were not consulted, and nor were disks of an earlier founding. [One rule for every log](../guarding-a-members-database.md#what-a-copy-must-agree-with)
+has since taken this one's place. Its scripts are `short-copy-passes-the-joiners-own-old-log` and `short-copy-passes-a-disk-of-the-last-founding`.
 
 **Test.** The script; `MemberRules.ACopyIsNotBorneOutWhile…` and `MemberRules.WholeLogsAreCompared…`.
 

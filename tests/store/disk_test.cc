@@ -84,6 +84,18 @@ TEST_F(DiskTest, AFounderDeletesNoCopyThatIsShorterOnlyBecauseItsLogIsCut) {
   }));
 }
 
+TEST_F(DiskTest, ALogEndsInTheKeysOfItsLastEntryWhetherOrNotItIsKnownToBeCommitted) {
+  fs::copy_file(old_ / kDatabase, new_ / kDatabase, fs::copy_options::overwrite_existing);
+  fs::rename(new_, live_);
+  const member::Disk disk{directory_};
+  const member::Findings found = disk.check();
+  const member::KeyDigests whole = disk.check(/*whole_log=*/true).keys;
+  ASSERT_EQ(found.damage, "");
+  EXPECT_EQ((member::Position{found.log_end.term(), found.log_end.index()}), disk.log().last);
+  EXPECT_EQ(found.log_end.revision(), whole.newest());
+  EXPECT_EQ(found.log_end.hash(), whole.at(whole.newest()));
+}
+
 TEST_F(DiskTest, PaddingThatWasCutShortIsDoneAgain) {
   spoil_log(new_, "key-spoiled");
   fs::rename(new_, live_);

@@ -1,5 +1,5 @@
 // The rules by which members found, join and stop the store.
-#include <gtest/gtest-spi.h>
+#include <absl/strings/str_cat.h>
 #include <gtest/gtest.h>
 
 #include "store/member/members.h"
@@ -444,7 +444,6 @@ TEST(MemberRules, ACopyIsNotBorneOutWhileALogHasEntriesOfItsSnapshotThatNoDiskHa
   }
 }
 
-// Expected to fail: the bug is open (journal/bugs/short-copy-passes-a-disk-that-missed-the-commit.md).
 TEST(MemberRules, ACopyIsNotBorneOutByAnEarlierFoundingsDiskWithAWriteThatItHasNotTakenIn) {
   constexpr uint64_t kTerm = kTermsPerFounding;
   Report self = waiting("a", kTerm, 30);
@@ -457,7 +456,61 @@ TEST(MemberRules, ACopyIsNotBorneOutByAnEarlierFoundingsDiskWithAWriteThatItHasN
     return lacks_witness(self, keys, {other, waiting("c")});
   };
   EXPECT_TRUE(waits_beside_a_disk_of(kTerm));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(waits_beside_a_disk_of(4)), "waits_beside_a_disk_of");
+  EXPECT_TRUE(waits_beside_a_disk_of(4));
+}
+
+Report ending_in(uint64_t term, uint64_t index, int64_t revision, uint64_t hash, Report report) {
+  LogEnd& end = *report.mutable_log_end();
+  end.set_term(term);
+  end.set_index(index);
+  end.set_revision(revision);
+  end.set_hash(hash);
+  return report;
+}
+
+TEST(MemberRules, ACopyMustHaveWhatTheBestLogEndsInWhoeverHadThatLog) {
+  constexpr uint64_t kTerm = kTermsPerFounding;
+  Report copy = waiting("a", kTerm, 30);
+  copy.set_uncompared(true);
+  const KeyDigests keys = {.by_revision = {{7, 70}, {8, 80}}, .current_through = 30, .before_log = {{kTerm, 25}}};
+  const Report witness = ending_in(4, 10, 7, 70, with_keys(waiting("b", 4, 10), 7, 70));
+  Report covers_snapshot = with_keys(waiting("c", kTerm, 25), 8, 80);
+  covers_snapshot.mutable_keys()->set_current_through(25);
+  Report damaged = waiting("c", 4, 20);
+  damaged.set_damaged(true);
+  struct Case {
+    uint64_t term;
+    uint64_t index;
+    int64_t revision;
+    uint64_t hash;
+    bool waits;
+  };
+  for (const Case& each : {Case{4, 20, 8, 80, false}, Case{4, 20, 9, 90, true}, Case{4, 20, 8, 81, true},
+                           Case{4, 20, 0, 0, true}, Case{kTerm, 24, 9, 90, true},
+                           // A log that another outranks, or that was abandoned, may end in anything.
+                           Case{3, 20, 9, 90, false}, Case{kTermsPerLoss, 20, 9, 90, false}}) {
+    SCOPED_TRACE(absl::StrCat(each.term, " ", each.index, " ", each.revision, " ", each.hash));
+    const auto ended = [&](const Report& disk) {
+      return ending_in(each.term, each.index, each.revision, each.hash, disk);
+    };
+    EXPECT_EQ(lacks_witness(ended(copy), keys, {witness, waiting("c")}), each.waits);
+    EXPECT_NE(is_borne_out(ended(kJoining), {{{7, 70}}}, keys, {witness, std::nullopt}), each.waits);
+    for (const Report& other : {waiting("c", each.term, each.index), copy, kJoining, damaged}) {
+      EXPECT_EQ(lacks_witness(copy, keys, {witness, ended(other)}), each.waits);
+      EXPECT_NE(is_borne_out(kJoining, {{{7, 70}}}, keys, {witness, ended(other)}), each.waits);
+      EXPECT_FALSE(lacks_witness(copy, keys, {witness, of("y", ended(other))}));
+      EXPECT_FALSE(lacks_witness(copy, keys, {ended(other), covers_snapshot}));
+    }
+  }
+}
+
+TEST(MemberRules, OnlyAMajorityThatServesCanDoWithoutAMember) {
+  EXPECT_TRUE(serves_without_it({kLed, kLed}));
+  EXPECT_TRUE(serves_without_it({kLed, kLed, kLed, std::nullopt}));
+  for (const Survey& others : {Survey{kLed, std::nullopt}, Survey{kLed, kLeaderless}, Survey{kLed},
+                               Survey{kLed, report("joiner", Report::JOINING, true)}}) {
+    EXPECT_FALSE(serves_without_it(others));
+  }
 }
 
 TEST(MemberRules, WholeLogsAreComparedOnlyInTheLatestTermAndBesideAnUncomparedCopy) {

@@ -8,14 +8,15 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "base/log.h"
 #include "base/system_error.h"
 #include "security/files.h"
+#include "store/checksum.h"
 #include "store/member/rules.h"
 
 namespace baton::member {
@@ -41,8 +42,26 @@ void sync_path(const fs::path& path) {
   }
 }
 
-// Beside its database, a copy may have one that a leader has sent and that etcd has yet to switch to. Its name is the
-// index that it stands for. etcd never switches to one that its own database has overtaken, but leaves it for a while.
+// etcd names a Raft snapshot TERM-INDEX.snap, and the database that came with one INDEX.snap.db. 0: it is neither.
+uint64_t index_in_name(const fs::path& file) {
+  const std::vector<std::string> parts = absl::StrSplit(file.filename().string(), absl::ByAnyChar("-."));
+  const auto snap = std::ranges::find(parts, "snap");
+  uint64_t index = 0;
+  return snap != parts.begin() && snap != parts.end() && absl::SimpleHexAtoi(*(snap - 1), &index) ? index : 0;
+}
+
+// By their indexes.
+std::map<uint64_t, fs::path> sent_databases(const fs::path& copy) {
+  std::map<uint64_t, fs::path> sent;
+  std::error_code missing;
+  for (const fs::directory_entry& file : fs::directory_iterator{copy / "member/snap", missing}) {
+    if (Disk::names_a_sent_database(file.path().filename().string())) sent[index_in_name(file)] = file;
+  }
+  return sent;
+}
+
+// Beside its database, a copy may have one that a leader has sent. etcd switches to that as it starts, but only if the
+// log has got that far, and its own database has not.
 Findings check_copy(const fs::path& copy, bool whole_log = false) {
   if (fs::exists(copy / kDamageMark)) return {copy.string() + " has other keys or values than the rest of the store"};
   const LogSummary summary = summarize_log(copy);
@@ -50,21 +69,36 @@ Findings check_copy(const fs::path& copy, bool whole_log = false) {
   const uint64_t through = whole_log ? summary.last.index : summary.commit_index;
   Findings found = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summary.last.index, through);
   const uint64_t applied = found.applied_index;
-  std::error_code missing;
-  for (const fs::directory_entry& file : fs::directory_iterator{copy / "member/snap", missing}) {
-    const std::string name = file.path().filename();
-    if (!found.damage.empty() || !name.ends_with(".snap.db")) continue;
-    if (uint64_t index = 0; absl::SimpleHexAtoi(name.substr(0, name.find('.')), &index) && index <= applied) continue;
+  for (const auto& [index, file] : sent_databases(copy)) {
+    if (!found.damage.empty() || index <= applied) continue;
     Findings sent = check_against_log(file, Erasures{copy}, log, UINT64_MAX, through);
-    if (!sent.damage.empty() || sent.applied_index > found.applied_index) found = std::move(sent);
+    const bool will_switch = index <= summary.last.index && sent.applied_index > found.applied_index;
+    if (!sent.damage.empty() || will_switch) found = std::move(sent);
   }
   // A leader may have replaced the entries that this log does not know to be committed.
   found.keys.current_through = std::min(found.keys.current_through, std::max(through, found.applied_index));
+  if (!found.keys.before_log) found.keys.before_log = summary.last;
   found.log_is_garbled = summary.is_garbled;
   if (!summary.is_cut) return found;
   return {.damage = copy.string() + " has a record in its log that has gone bad",
           .log_is_cut = true,
           .only_log_is_damaged = found.damage.empty() || found.only_log_is_damaged};
+}
+
+bool is_uncompared(const fs::path& copy) {
+  if (!fs::exists(copy / kUncomparedMark)) return false;
+  // A database that was built from the whole log owes nothing to the leader's.
+  const std::deque<raftpb::Entry> log = read_entries(copy);
+  return log.empty() || log.front().index() > 1;
+}
+
+// That of the log which an uncompared copy has replaced. The mark is empty if 0.3.0 or earlier made it.
+LogEnd replaced_log_end(const fs::path& copy) {
+  const std::string stored = security::read_file(copy / kUncomparedMark);
+  LogEnd end;
+  const bool sound = store::checksum_in(kUncomparedMark, stored) == store::Checksum::kRight &&
+                     end.ParseFromString(store::without_checksum(kUncomparedMark, stored));
+  return sound ? end : LogEnd{};
 }
 
 bool has_refused_puts(const fs::path& copy) {
@@ -133,22 +167,25 @@ Findings Disk::check(bool whole_log) const {
   const LogSummary of_live = summarize_log(live());
   Findings found;
   const fs::path better = of_live.last > of_kept ? live() : kept();
-  if (std::max(of_live.last, of_kept) != Position{}) found = check_copy(better, whole_log);
+  if (const Position last = std::max(of_live.last, of_kept); last != Position{}) {
+    found = check_copy(better, whole_log);
+    found.log_end.set_term(last.term);
+    found.log_end.set_index(last.index);
+    if (is_uncompared(better)) found.log_end = replaced_log_end(better);
+  }
   found.log_is_cut |= of_live.is_cut;
   found.log_is_garbled |= of_live.is_garbled || is_in_force(garbled_mark());
   return found;
 }
 
 bool Disk::uncompared() const {
-  const fs::path copy = summarize_log(live()).last > summarize_log(kept()).last ? live() : kept();
-  if (!fs::exists(copy / kUncomparedMark)) return false;
-  // A database that was built from the whole log owes nothing to the leader's.
-  const std::deque<raftpb::Entry> log = read_entries(copy);
-  return log.empty() || log.front().index() > 1;
+  return is_uncompared(summarize_log(live()).last > summarize_log(kept()).last ? live() : kept());
 }
 
 KeyDigests Disk::live_keys() const {
-  return check_against_log(live_database(), Erasures{live()}, read_entries(live()), UINT64_MAX).keys;
+  KeyDigests keys = check_against_log(live_database(), Erasures{live()}, read_entries(live()), UINT64_MAX).keys;
+  if (!keys.before_log) keys.before_log = summarize_log(live()).last;
+  return keys;
 }
 
 void Disk::set_cluster_id(const std::string& id) {
@@ -244,19 +281,22 @@ void Disk::complete_at(uint64_t index) {
   }
 }
 
-void Disk::expect_copy() {
+void Disk::expect_copy(const LogEnd& replaced) {
   fs::create_directory(live());
   fs::permissions(live(), fs::perms::owner_all);
-  mark(live(), kUncomparedMark);
+  mark(live(), kUncomparedMark, store::with_checksum(kUncomparedMark, replaced.SerializeAsString()));
 }
 
 bool Disk::expects_copy() const {
   return fs::exists(live() / kUncomparedMark);
 }
 
-uint64_t Disk::database_inode() const {
-  struct stat status = {};
-  return ::stat(live_database().c_str(), &status) == 0 ? status.st_ino : 0;
+uint64_t Disk::newest_snapshot() const {
+  uint64_t newest = 0;
+  for (const fs::directory_entry& file : fs::directory_iterator{live_database().parent_path()}) {
+    newest = std::max(newest, index_in_name(file));
+  }
+  return newest;
 }
 
 void Disk::mark_compared() {
@@ -267,8 +307,8 @@ void Disk::mark_damaged() {
   mark(live(), kDamageMark);
 }
 
-void Disk::mark(const fs::path& copy, const char* name) {
-  write(copy / name, "");
+void Disk::mark(const fs::path& copy, const char* name, const std::string& contents) {
+  write(copy / name, contents);
   sync_path(copy);
 }
 
@@ -306,6 +346,10 @@ void Disk::revive(uint64_t term) {
 bool Disk::prepare_to_resume() {
   // First, so that the database never claims an entry that a power cut can take from the log.
   sync_log(live());
+  // The leader will send another.
+  const std::map<uint64_t, fs::path> sent = sent_databases(live());
+  for (const auto& [index, file] : std::ranges::subrange{sent.upper_bound(log().last.index), sent.end()})
+    fs::remove(file);
   return !has_refused_puts(live());
 }
 

@@ -23,6 +23,8 @@ class Disk {
 
   std::filesystem::path live() const { return directory_ / "live"; }
   std::filesystem::path live_database() const { return live() / "member/snap/db"; }
+  // Whether etcd gives this name to a database that a leader has sent, until it has switched to it.
+  static bool names_a_sent_database(std::string_view file_name) { return file_name.ends_with(".snap.db"); }
   std::filesystem::path etcd_certificate() const { return directory_ / "etcd.pem"; }
   std::filesystem::path revocation_list() const { return directory_ / "etcd.crl"; }
   // etcd must hold this open too.
@@ -35,8 +37,8 @@ class Disk {
   bool is_for_new_cluster() const;
   // How many members the store had when this disk last served it. 0 if it does not say.
   uint32_t member_count() const;
-  // It changes when etcd switches to a database that a leader has sent, or defragments its own.
-  uint64_t database_inode() const;
+  // The entry that the live copy's newest Raft snapshot stands for, even one that etcd has yet to load. 0: none.
+  uint64_t newest_snapshot() const;
   // These three are as in a Report.
   uint64_t founding_term() const { return read_number(term_file()).value_or(0); }
   bool incomplete() const { return is_in_force(incomplete_mark()); }
@@ -68,9 +70,9 @@ class Disk {
 
   // Before etcd joins a store that is in this term: keeps the better copy, and leaves no live one.
   void begin_joining(uint64_t term, bool log_is_cut);
-  // Just before etcd starts to join, or when it has switched databases. The live copy counts as uncompared until
-  // mark_compared() or finish_joining().
-  void expect_copy();
+  // Before an etcd starts that may be sent a database. The live copy counts as uncompared until mark_compared() or
+  // finish_joining(), and until then check() reports `replaced` as the end of its log.
+  void expect_copy(const LogEnd& replaced = {});
   bool expects_copy() const;
   void mark_compared();
   // A disk that is incomplete, or whose log was garbled, is whole once its log has this entry, which is later than any
@@ -103,8 +105,8 @@ class Disk {
   // Such a mark lasts until the log has the entry that complete_at() wrote in it.
   bool is_in_force(const std::filesystem::path& mark) const;
   void set_aside();
-  // Puts an empty file in the copy, which it then moves with.
-  void mark(const std::filesystem::path& copy, const char* name);
+  // Puts a file in the copy, which it then moves with.
+  void mark(const std::filesystem::path& copy, const char* name, const std::string& contents = "");
   // A kept copy that may hold entries which the store lacks is renamed, and left for an operator.
   void retire_kept();
   void leave_for_operator(const std::filesystem::path& copy);

@@ -107,7 +107,8 @@ std::string etcd_version(const std::filesystem::path& program) {
   return absl::ConsumePrefix(&line, "etcd Version: ") ? std::string{line.substr(0, line.find('\n'))} : "";
 }
 
-EtcdProcess::EtcdProcess(std::vector<std::string> command, int inherited_descriptor, int output) {
+EtcdProcess::EtcdProcess(std::vector<std::string> command, int inherited_descriptor, int output,
+                         const RenameGuard* guard) {
   std::vector<char*> arguments;
   for (std::string& word : command) arguments.push_back(word.data());
   arguments.push_back(nullptr);
@@ -122,6 +123,7 @@ EtcdProcess::EtcdProcess(std::vector<std::string> command, int inherited_descrip
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::fcntl(inherited_descriptor, F_SETFD, 0);
   ::dup2(output, STDOUT_FILENO);
+  if (guard != nullptr && !guard->aim_at_this_process()) ::_exit(127);
   if (::getppid() == parent) ::execve(arguments[0], arguments.data(), environment);
   ::_exit(127);
 }

@@ -10,6 +10,7 @@
 
 #include "base/units.h"
 #include "store/member/disk.h"
+#include "store/member/kernel/rename_guard.h"
 #include "store/member/members.h"
 
 namespace baton::member {
@@ -43,7 +44,8 @@ std::vector<std::string> etcd_command(const EtcdSettings& settings, const Addres
 class EtcdProcess {
  public:
   // Call on the main thread: the child is killed when the thread that started it ends. Throws std::system_error.
-  EtcdProcess(std::vector<std::string> command, int inherited_descriptor, int output = STDOUT_FILENO);
+  EtcdProcess(std::vector<std::string> command, int inherited_descriptor, int output = STDOUT_FILENO,
+              const RenameGuard* guard = nullptr);
   EtcdProcess(const EtcdProcess&) = delete;
   EtcdProcess& operator=(const EtcdProcess&) = delete;
   ~EtcdProcess();

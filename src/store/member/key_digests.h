@@ -29,7 +29,6 @@ struct KeyDigests {
   // The first entry of the log that may make a later revision. 0: none.
   uint64_t next_write = 0;
   // Whatever a leader's snapshot brought was written by this entry or an earlier one. The term is the log's last.
-  // Nothing if the log does not go on from the database.
   std::optional<Position> before_log;
   // It was compacted beyond the last count of its keys, as it is if only its supervisor is paused. It may lack some.
   bool outran_count = false;

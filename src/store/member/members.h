@@ -13,12 +13,13 @@ struct Address {
   uint16_t client_port = 0;
   uint16_t peer_port = 0;
 
+  uint16_t report_port() const { return peer_port + 1; }
   std::string at(int port) const {
     return (ip.find(':') == std::string::npos ? ip : "[" + ip + "]") + ":" + std::to_string(port);
   }
   std::string for_clients() const { return at(client_port); }
   std::string for_peers() const { return at(peer_port); }
-  std::string for_reports() const { return at(peer_port + 1); }
+  std::string for_reports() const { return at(report_port()); }
 };
 
 struct Members {

@@ -347,7 +347,14 @@ Findings check_against_log(const std::filesystem::path& database, Erasures erasu
   if (is_within_log && keys.current_through < log.back().index()) keys.next_write = keys.current_through + 1;
   keys.outran_count = erasures.counted_revision() != 0 && erasures.counted_revision() < history.oldest();
   if (is_within_log) keys.before_log = {log.back().term(), log.front().index() - 1};
-  return {.applied_index = applied, .keys = std::move(keys)};
+  Findings found = {.applied_index = applied, .keys = std::move(keys)};
+  if (is_within_log && !had_alarm) catch_up(history, log, log.back().index());
+  if (log.empty() || (is_within_log && unchanged_through(history, log) == log.back().index())) {
+    const int64_t revision = history.newest();
+    found.log_end.set_revision(revision);
+    found.log_end.set_hash((revision == found.keys.newest() ? found.keys : history.digests()).at(revision).value());
+  }
+  return found;
 } catch (const std::runtime_error& error) {
   return {error.what()};
 }

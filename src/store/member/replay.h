@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <string>
 
+#include "baton/store_member.pb.h"
 #include "etcd/raft/raftpb/raft.pb.h"
 #include "store/member/erasures.h"
 #include "store/member/key_digests.h"
@@ -22,6 +23,8 @@ struct Findings {
   // These two are as in a Report.
   bool log_is_garbled = false;
   bool only_log_is_damaged = false;
+  // As in a Report. check_against_log() fills in only its revision and hash.
+  LogEnd log_end;
 };
 
 // The database may have taken in entries up to `last_index`. The keys that are found are those that it will have once

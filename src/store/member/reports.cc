@@ -10,6 +10,7 @@
 #include "security/grpc.h"
 #include "security/grpc_clock.h"
 #include "store/member/etcd_admin.h"
+#include "store/member/kernel/closed_port.h"
 
 namespace baton::member {
 namespace {
@@ -22,7 +23,7 @@ constexpr Duration kRedialRefusalAfter = 500ms;
 Reports::Reports(const Members& members, const std::filesystem::path& certificates,
                  std::shared_ptr<grpc::ChannelCredentials> credentials, Revoked revoked)
     : secure_(!certificates.empty()), credentials_(std::move(credentials)), revoked_(std::move(revoked)) {
-  for (const Address& other : members.others) peers_.push_back({.address = other.for_reports()});
+  for (const Address& other : members.others) peers_.push_back({.address = other});
   grpc::ServerBuilder builder;
   builder.AddListeningPort(members.self.for_reports(), security::server_credentials(certificates));
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
@@ -65,7 +66,9 @@ bool Reports::is_refused() const {
 }
 
 size_t Reports::count_stopped() const {
-  return std::ranges::count_if(peers_, &Peer::is_stopped);
+  return std::ranges::count_if(peers_, [](const Peer& peer) {
+    return peer.connection_was_refused && is_closed_port(peer.address.ip, peer.address.report_port());
+  });
 }
 
 bool Reports::is_revoked(size_t other) {
@@ -94,7 +97,8 @@ grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportReq
 }
 
 void Reports::connect(Peer& peer) {
-  peer.channel = eager_channel(peer.address, security::kStoreName, credentials_, static_cast<int>((64_MiB).count()));
+  peer.channel =
+      eager_channel(peer.address.for_reports(), security::kStoreName, credentials_, static_cast<int>((64_MiB).count()));
   peer.stub = Member::NewStub(peer.channel);
   peer.dialled_at = std::chrono::steady_clock::now();
 }
@@ -139,7 +143,8 @@ bool Reports::on_answer(Peer& peer, const grpc::Status& status, const grpc::Auth
   }
   const bool sound = is_member(other_end);
   peer.refuses = sound && status.error_code() == grpc::StatusCode::PERMISSION_DENIED;
-  peer.is_stopped = absl::StrContains(status.error_message(), std::generic_category().message(ECONNREFUSED));
+  peer.connection_was_refused =
+      absl::StrContains(status.error_message(), std::generic_category().message(ECONNREFUSED));
   // Either end may have a new certificate by now.
   const bool refusal = peer.refuses || (!sound && !shown.empty());
   if (refusal && std::chrono::steady_clock::now() > peer.dialled_at + kRedialRefusalAfter) peer.stub.reset();

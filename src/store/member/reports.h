@@ -37,19 +37,19 @@ class Reports final : private Member::Service {
 
   // In the last survey, some member refused this one's certificate.
   bool is_refused() const;
-  // In the last survey, so many members' machines said that nothing listens at their ports.
+  // Of the members whose connections were refused in the last survey, so many are stopped, and not behind a firewall.
   size_t count_stopped() const;
   // The last certificate that was shown at that other member's address is revoked. Its holder gains nothing by silence.
   bool is_revoked(size_t other);
 
  private:
   struct Peer {
-    std::string address;
+    Address address;
     std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<Member::Stub> stub;
     Time dialled_at;
     bool refuses = false;
-    bool is_stopped = false;
+    bool connection_was_refused = false;
     // The last one that a handshake accepted, and whether a later handshake met a revoked one.
     std::string certificate;
     bool turned_down = false;

@@ -200,22 +200,51 @@ bool has_same_keys(const Report& disk, const std::string& cluster_id, const KeyD
   return disk.cluster_id() == cluster_id && !disk.damaged() && copy.at(disk.keys().revision()) == disk.keys().hash();
 }
 
-// Whether a sound disk's log has writes that the copy was sent in a snapshot, and that no such disk's keys reflect.
-// The copy may lack them, though every disk agrees with it.
-bool has_unchecked_entries(const KeyDigests& copy, const std::string& cluster_id, const Survey& others) {
-  if (!copy.before_log) return false;
-  uint64_t logged = 0;
-  uint64_t checked = 0;
-  for (const auto& other : others) {
-    if (!other || other->cluster_id() != cluster_id || other->damaged() || other->uncompared()) continue;
-    if (other->last_term() / kTermsPerFounding != copy.before_log->term / kTermsPerFounding) continue;
-    const KeyDigest& digest = other->keys();
-    const bool has_more = digest.next_write() != 0 && digest.next_write() <= copy.before_log->index;
-    // A joiner's old copy takes in nothing more, so two joiners would hold each other back for good.
-    if (has_more && other->state() == Report::WAITING) logged = std::max(logged, other->last_index());
-    checked = std::max({checked, digest.current_through(), digest.newest_made_by()});
+bool is_same_founding(uint64_t term, uint64_t other_term) {
+  return term / kTermsPerFounding == other_term / kTermsPerFounding;
+}
+
+// A member of 0.3.0 reports only the keys of a disk that is at rest, as far as it has taken in its log.
+LogEnd log_end_of(const Report& disk) {
+  if (disk.has_log_end() || disk.state() != Report::WAITING || disk.damaged() || disk.uncompared())
+    return disk.log_end();
+  LogEnd end;
+  end.set_term(disk.last_term());
+  end.set_index(disk.last_index());
+  if (disk.keys().next_write() == 0 && disk.keys().newest_revision() <= disk.keys().revision()) {
+    end.set_revision(disk.keys().revision());
+    end.set_hash(disk.keys().hash());
   }
-  return checked < std::min(logged, copy.before_log->index);
+  return end;
+}
+
+// Whether the disk has taken in every write of the snapshot that the copy began with, and agrees with the copy.
+bool covers_snapshot(const Report& disk, const std::string& cluster_id, const KeyDigests& copy) {
+  if (!copy.before_log || disk.uncompared() || !has_same_keys(disk, cluster_id, copy)) return false;
+  const KeyDigest& digest = disk.keys();
+  const uint64_t index = copy.before_log->index;
+  // Only within one founding does an index always stand for the same entry.
+  return is_same_founding(disk.last_term(), copy.before_log->term) &&
+         (std::max(digest.current_through(), digest.newest_made_by()) >= index || digest.next_write() > index);
+}
+
+// Whether the copy may lack a confirmed write, which its sender's disk has lost. That write is in a majority of the
+// logs, so the best of those that owe nothing to an uncompared copy has it, whichever founding it is of. The copy must
+// have the keys that this log ends in. Entries after the snapshot do not matter, and may never have been committed.
+bool may_lack_a_write(const Report& self, const KeyDigests& copy, const Survey& others) {
+  const auto position = [](const LogEnd& end) { return std::tuple{end.term(), end.index(), end.revision()}; };
+  LogEnd best;
+  const auto consider = [&](const LogEnd& end) {
+    const bool abandoned = copy.before_log && branch_of(end.term()) > branch_of(copy.before_log->term);
+    if (!abandoned && position(end) > position(best)) best = end;
+  };
+  consider(self.log_end());
+  for (const auto& other : others) {
+    if (!other || other->cluster_id() != self.cluster_id()) continue;
+    if (covers_snapshot(*other, self.cluster_id(), copy)) return false;
+    consider(log_end_of(*other));
+  }
+  return best.index() != 0 && copy.at(best.revision()) != best.hash();
 }
 
 // Whether the disk has the copy's keys, at a revision that has every erasure which a leader may have sent. The copy
@@ -225,7 +254,7 @@ bool bears_out(const Report& disk, const std::string& cluster_id, const KeyDiges
   if (!has_same_keys(disk, cluster_id, copy)) return false;
   // Only within one founding does an index always stand for the same entry.
   const bool has_snapshot = copy.before_log && digest.current_through() >= copy.before_log->index &&
-                            disk.last_term() / kTermsPerFounding == copy.before_log->term / kTermsPerFounding;
+                            is_same_founding(disk.last_term(), copy.before_log->term);
   return has_snapshot || digest.revision() >= copy.last_erasure;
 }
 
@@ -271,8 +300,8 @@ bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& o
   for (const auto& other : others) {
     if (!other || other->state() != Report::WAITING || other->damaged() || other->uncompared()) continue;
     // Only within one founding does a revision always stand for the same writes.
-    const bool same_history = other->cluster_id() == self.cluster_id() &&
-                              other->last_term() / kTermsPerFounding == self.last_term() / kTermsPerFounding;
+    const bool same_history =
+        other->cluster_id() == self.cluster_id() && is_same_founding(other->last_term(), self.last_term());
     const std::optional<uint64_t> ours = keys.at(other->keys().revision());
     if (!same_history || !ours) continue;
     ++(*ours == other->keys().hash() && !shows_it_short(other->keys(), keys) ? agreeing : against);
@@ -298,7 +327,7 @@ bool lacks_witness(const Report& self, const KeyDigests& keys, const Survey& oth
   if (others.empty() || is_allowed(self, others)) return false;
   const auto has_its_keys = [&](const auto& other) { return other && has_same_keys(*other, self.cluster_id(), keys); };
   if (!self.uncompared()) return keys.outran_count && std::ranges::none_of(others, has_its_keys);
-  if (has_unchecked_entries(keys, self.cluster_id(), others)) return true;
+  if (may_lack_a_write(self, keys, others)) return true;
   const auto agrees = [&](const auto& other) { return other && bears_out(*other, self.cluster_id(), keys); };
   // Copies that are uncompared may all have come from one leader. But if every disk agrees, that one does too.
   return !std::ranges::all_of(others, agrees) &&
@@ -314,12 +343,11 @@ bool is_borne_out(const Report& self, const KeyDigests& old_copy, const KeyDiges
     if (!other || other->cluster_id() != self.cluster_id() || other->damaged() || other->uncompared()) continue;
     const std::optional<uint64_t> hash = new_copy.at(other->keys().revision());
     if (hash && *hash != other->keys().hash()) return false;
-    const bool same_founding =
-        new_copy.before_log && other->last_term() / kTermsPerFounding == new_copy.before_log->term / kTermsPerFounding;
+    const bool same_founding = new_copy.before_log && is_same_founding(other->last_term(), new_copy.before_log->term);
     if (same_founding && shows_it_short(other->keys(), new_copy)) return false;
     has_witness = has_witness || bears_out(*other, self.cluster_id(), new_copy);
   }
-  return has_witness && !has_unchecked_entries(new_copy, self.cluster_id(), others);
+  return has_witness && !may_lack_a_write(self, new_copy, others);
 }
 
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id) {
@@ -377,6 +405,11 @@ bool majority_serves(const Report& self, const Survey& others) {
     return each.state() == Report::SERVING && each.cluster_id() == self.cluster_id();
   };
   return 2 * count_all(self, others, serves) > others.size() + 1;
+}
+
+bool serves_without_it(const Survey& others) {
+  const auto serves = [](const auto& other) { return has_leader(other) && other->state() == Report::SERVING; };
+  return std::cmp_greater(2 * std::ranges::count_if(others, serves), others.size() + 1);
 }
 
 bool should_list_absent(const Report& self, const Survey& others) {

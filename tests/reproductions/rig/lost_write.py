@@ -1,6 +1,9 @@
 """A store member whose disk has lost the write of one page, and shows that only once its history has been compacted. The page cache can hide
 a lost write for so long, and in a large database the checks are further apart than the compactions."""
 
+import os
+import shutil
+import signal
 import struct
 import time
 
@@ -74,6 +77,33 @@ class LostWrite(BadErasure):
                 database.seek(page * PAGE)
                 database.write(without_its_last_record(file, page))
         return last_key(page)
+
+    def await_an_etcd(self, *members):
+        """Returns the first of them that starts one."""
+        deadline = time.monotonic() + 60
+        while not (member := next(filter(self.etcd_pid, members), None)):
+            assert time.monotonic() < deadline, "no etcd has started"
+        return member
+
+    def lose_the_sender_of_a_short_copy(self, sender, joiner):
+        """The joiner is about to start its etcd. The sender's disk loses `state/last`, the power fails before the joiner has compared
+        its copy, and that disk does not come back."""
+        self.await_an_etcd(joiner)
+        etcd = self.etcd_pid(joiner)
+        for pid in (etcd, self.program(joiner)["pid"], self.program(sender)["pid"]):
+            os.kill(pid, signal.SIGSTOP)
+        self.lose_the_newest_write(sender)
+        os.kill(etcd, signal.SIGCONT)
+        self.await_members(joiner)
+        self.cut_power(*MEMBERS)
+        shutil.rmtree(self.data(sender))
+
+    def starts_without_the_last_key(self, joiner, third):
+        """To wait is right only if a write was lost."""
+        self.start(*MEMBERS)
+        waits = lambda: self.log(joiner, "no other disk is recent enough") or self.log(third, "only a minority")
+        assert wait(lambda: self.status(joiner) or waits(), 60), "the store neither serves nor says that it waits"
+        return not self.has(joiner, "state/last", b"confirmed") if self.status(joiner) else CONTROL
 
     def lose_a_compacted_write(self, member):
         """Returns the key that it held. No controller may be running."""

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "security/authority.h"
 #include "security/files.h"
@@ -98,6 +99,8 @@ void Supervisor::run(const std::function<bool()>& stop_requested) {
       if (open_to_clients_ && report_->has_leader()) service::announce_ready();
       std::this_thread::sleep_for(open_to_clients_ && report_->has_leader() ? kIdleStep : kBusyStep);
     } catch (const std::runtime_error& error) {
+      // A call that fails since the guard has killed etcd is no failure of this member's.
+      if (guard_ && guard_->tripped_by()) continue;
       on_failure(error.what());
       std::this_thread::sleep_for(kAfterFailure);
     }
@@ -121,19 +124,21 @@ void Supervisor::on_failure(const std::string& error) {
 
 void Supervisor::stop_etcd() {
   etcd_.reset();
+  guard_.reset();
   // This waits for a check that is under way.
   damage_ = {};
   upkeep_.reset();
   open_to_clients_ = false;
   settled_ = false;
   restart_by_.reset();
-  resumed_with_.reset();
+  resumed_ = false;
   revoked_were_needed_ = false;
   joins_beside_silence_ = false;
 }
 
 void Supervisor::step() {
   if (!report_) begin_waiting();
+  if (guard_ && guard_->tripped_by()) on_rename();
   // etcd checks a certificate only when a connection is made.
   if ((follow_revocations() || drop_lifted_revocations()) && etcd_ && !restart_by_)
     restart_by_ = now() + kRestartPatience;
@@ -164,10 +169,25 @@ void Supervisor::begin_waiting() {
   Report report;
   report.set_name(members_.self.name);
   report.set_failures(failures_);
-  report.set_stores_terms(true);
   report.add_listed(members_.self.for_peers());
   for (const Address& other : members_.others) report.add_listed(other.for_peers());
   report.mutable_revoked()->Assign(revoked_.begin(), revoked_.end());
+  report_ = report;
+  read_disk();
+  keys_have_whole_log_ = false;
+  committed_ = 0;
+  enter(Report::WAITING);
+  check_disk_at_ = now();
+  complain_at_ = now() + kComplainEvery;
+  log::info(
+      "waiting",
+      {{"cluster", report_->cluster_id()}, {"last_term", report_->last_term()}, {"last_index", report_->last_index()}});
+}
+
+// Puts what the disk holds in the report.
+void Supervisor::read_disk() {
+  BATON_CHECK(!etcd_);
+  Report& report = *report_;
   LogSummary summary;
   Findings found;
   unreadable_ = false;
@@ -195,14 +215,10 @@ void Supervisor::begin_waiting() {
   report.set_last_term(summary.last.term);
   report.set_last_index(summary.last.index);
   report.set_commit_index(summary.commit_index);
-  report_ = report;
+  *report.mutable_log_end() = found.log_end;
+  // The others judge the keys by what the report says of their disk, so they must not get these with an older one.
+  reports_.publish(std::nullopt);
   reports_.set_keys(std::move(found.keys));
-  keys_have_whole_log_ = false;
-  enter(Report::WAITING);
-  check_disk_at_ = now();
-  complain_at_ = now() + kComplainEvery;
-  log::info("waiting",
-            {{"cluster", report.cluster_id()}, {"last_term", summary.last.term}, {"last_index", summary.last.index}});
 }
 
 void Supervisor::wait() {
@@ -226,14 +242,14 @@ void Supervisor::wait() {
     joins_beside_silence_ = std::ranges::any_of(survey, [](const auto& other) { return !other; });
     return join(members_.others[*through], *survey[*through]);
   }
-  if (!others_may_serve(survey, reports_.count_stopped())) announce_ready_without_a_store();
+  if (!announced_ && !others_may_serve(survey, reports_.count_stopped())) announce_ready_without_a_store();
   complain(survey);
 }
 
 // It may be waiting for members that are started only once its own start has returned. But one whose certificate the
 // others turn down cannot tell whether they serve, and the next must not be restarted.
 void Supervisor::announce_ready_without_a_store() {
-  if (announced_ || reports_.is_refused() || !security::validity_problem(settings_.certificates).empty()) return;
+  if (reports_.is_refused() || !security::validity_problem(settings_.certificates).empty()) return;
   announced_ = true;
   service::announce_ready();
 }
@@ -356,7 +372,7 @@ void Supervisor::join(const Address& through, const Report& its_report) {
   const uint64_t committed = other.progress().raftindex();
   asking_to_join_ = false;
   disk_.complete_at(committed);
-  disk_.expect_copy();
+  disk_.expect_copy(report_->log_end());
   start_etcd(others);
 }
 
@@ -383,10 +399,17 @@ void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
       command.push_back(flag + disk_.revocation_list().string());
     }
   }
-  etcd_.emplace(std::move(command), disk_.lock());
+  guard_.emplace();
+  if (open_to_clients_) guard_database();
+  etcd_.emplace(std::move(command), disk_.lock(), STDOUT_FILENO, &*guard_);
   admin_.emplace(members_.self.for_clients(), credentials_);
   upkeep_.emplace(*admin_, disk_, settings_, rewriter_);
   started_at_ = now();
+}
+
+// Nobody can send a lone member a database.
+void Supervisor::guard_database() {
+  if (members_.size() > 1) guard_->arm(disk_.live_database().parent_path());
 }
 
 void Supervisor::watch_etcd() {
@@ -395,8 +418,8 @@ void Supervisor::watch_etcd() {
   if (status) on_status(*status);
   report_->set_has_leader(status && status->leader() != 0);
   reports_.publish(report_);
-  // An etcd cannot answer without a quorum, and to give up an identity that it has kept would not bring one.
-  if (resumed_with_ && report_->state() != Report::SERVING && !any_has_leader(reports_.survey())) started_at_ = now();
+  // While the quorum needs the identity that it has kept, it could not join anew, however long its copy takes.
+  if (resumed_ && report_->state() != Report::SERVING && !serves_without_it(reports_.survey())) started_at_ = now();
   const Duration patience = start_patience_ + (joins_beside_silence_ ? kPatienceWithSilence : 0s);
   if (report_->state() != Report::SERVING && now() > started_at_ + patience) {
     start_patience_ *= 2;
@@ -427,10 +450,12 @@ void Supervisor::watch_etcd() {
 void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   report_->set_database_bytes(status.dbsize());
   report_->set_applied_index(status.raftappliedindex());
+  committed_ = status.raftindex();
   const bool was_serving = settled_ && open_to_clients_;
   if (report_->state() == Report::FOUNDING) finish_founding(status.header());
   if (report_->state() != Report::SERVING && !finish_joining()) return;
-  if (members_.size() > 1) compare_if_replaced();
+  // A member that serves has compared its database, and cannot be given another.
+  BATON_CHECK(members_.size() == 1 || guard_->is_armed());
   if (now() - started_at_ > kStableAfter) failures_ = 0;
   keep_quorum_large(status);
   if (!open_to_clients_ && redundant_enough(admin_->count_members(), members_.size())) {
@@ -455,8 +480,10 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
 
 // A founder has only itself to catch up with, and checked its database while it waited. False: try again.
 bool Supervisor::finish_joining() {
-  database_inode_ = disk_.database_inode();
+  guard_database();
   if (report_->state() == Report::JOINING) {
+    // Until it has loaded a database that came before the guard was armed, etcd answers from the old one.
+    if (disk_.expects_copy() && disk_.newest_snapshot() > report_->applied_index()) return false;
     const std::string damage = admin_->find_damage(disk_);
     if (!damage.empty()) throw std::runtime_error("the copy that this member was sent is not sound: " + damage);
     if (!compare_with_others()) return false;
@@ -466,16 +493,6 @@ bool Supervisor::finish_joining() {
   enter(Report::SERVING);
   check_database_at_ = now() + kCheckDatabaseEvery;
   return true;
-}
-
-// A member that has fallen far behind is sent the leader's database, just as one that joins is.
-void Supervisor::compare_if_replaced() {
-  if (const uint64_t inode = disk_.database_inode(); std::exchange(database_inode_, inode) != inode)
-    disk_.expect_copy();
-  // Until it has loaded the new database, etcd answers from the old.
-  if (disk_.expects_copy() && report_->has_leader() && admin_->has_caught_up() && compare_with_others()) {
-    disk_.mark_compared();
-  }
 }
 
 // The record of an erasure has no checksum, and may have gone bad in the leader's file before it was sent here. Throws
@@ -610,27 +627,47 @@ void Supervisor::stop_if_revoked_are_needed(const etcdserverpb::StatusResponse& 
   }
 }
 
-// The others may have no quorum without this member, and then it could not join them anew. So etcd keeps its identity.
-// That is safe here alone: the disk has been in this process's hands all along, and is seen to have what etcd had.
+// For a revocation, once the moment is right.
 void Supervisor::restart_etcd() {
-  const bool may_resume = resumed_with_ || (settled_ && open_to_clients_ && members_.size() > 1);
+  const bool may_resume = resumed_ || (settled_ && open_to_clients_ && members_.size() > 1);
   const bool may_wait = members_.size() > 1 && now() < restart_by_;
   const bool is_led = may_resume && report_->has_leader() && majority_serves(*report_, reports_.survey());
   if (may_wait && !is_led) return;
   if (is_led) remove_revoked();
   // One that has had no quorum since its last restart does not answer.
   const bool answers = may_resume && (report_->state() == Report::SERVING || report_->has_leader());
-  const uint64_t committed = answers ? admin_->progress().raftindex() : resumed_with_.value_or(0);
+  if (answers) committed_ = admin_->progress().raftindex();
   report_->set_has_leader(false);
   enter(Report::JOINING);
   etcd_->shut_down();
+  may_resume ? resume_etcd(/*for_a_copy=*/false) : begin_waiting();
+}
+
+// The guard has killed etcd. If that was for a leader's database, the member has fallen far behind. It then starts
+// closed to clients, as a joiner does, and the leader sends the database again.
+void Supervisor::on_rename() {
+  const bool for_a_copy = Disk::names_a_sent_database(guard_->tripped_by().value());
+  log::info(for_a_copy ? "restarting etcd, closed to clients until the leader's database has been compared"
+                       : "restarting etcd, which has replaced its database's file");
+  report_->set_has_leader(false);
+  enter(Report::JOINING);
+  for_a_copy || open_to_clients_ ? resume_etcd(for_a_copy) : begin_waiting();
+}
+
+// The others may have no quorum without this member, and then it could not join them anew. So etcd keeps its identity.
+// That is safe here alone: the disk has been in this process's hands all along, and is seen to have what etcd had.
+void Supervisor::resume_etcd(bool for_a_copy) {
+  BATON_CHECK(members_.size() > 1);
   stop_etcd();
   const LogSummary left = summarize_log(disk_.live());
-  if (!may_resume || left.last.index < committed || left.is_garbled || !disk_.damage().empty()) return begin_waiting();
-  if (!disk_.prepare_to_resume()) return begin_waiting();
+  if (left.last.index < committed_ || left.is_garbled || !disk_.prepare_to_resume()) return begin_waiting();
+  read_disk();
+  if (unreadable_ || report_->damaged()) return begin_waiting();
+  reports_.publish(report_);
+  if (for_a_copy) disk_.expect_copy(report_->log_end());
   const std::vector<std::string> all = all_peer_urls();
   start_etcd({all.begin() + 1, all.end()});
-  resumed_with_ = committed;
+  resumed_ = true;
 }
 
 void Supervisor::follow_certificates() try {

@@ -1,6 +1,9 @@
 // Runs one member of the store. Its disk may be old or empty and still look valid, so etcd never just restarts:
 // it either joins the others as a new member, or, holding the best log of all, founds the store anew. The one
-// exception is an etcd that the supervisor itself stops, for a moment, to apply a revocation.
+// exception is an etcd that the supervisor itself stops for a moment: to apply a revocation, or by its RenameGuard.
+//
+// An etcd whose database has been compared is guarded, so that it cannot load another. One that is not guarded is
+// closed to clients, and its disk is marked as uncompared.
 //
 //   WAITING --- another member has a leader ----> JOINING ---+
 //      |                                                     +-- caught up --> SERVING -- etcd stops --> WAITING
@@ -33,6 +36,7 @@ class Supervisor {
   void enter(Report::State state);
 
   void begin_waiting();
+  void read_disk();
   void read_marks(Report& report) const;
   void wait();
   void announce_ready_without_a_store();
@@ -45,10 +49,10 @@ class Supervisor {
   void on_failure(const std::string& error);
 
   void start_etcd(const std::vector<std::string>& peer_urls);
+  void guard_database();
   void watch_etcd();
   void on_status(const etcdserverpb::StatusResponse& status);
   bool finish_joining();
-  void compare_if_replaced();
   bool compare_with_others();
   bool compare_with_old_copies();
   void keep_quorum_large(const etcdserverpb::StatusResponse& status);
@@ -63,6 +67,8 @@ class Supervisor {
   void remove_revoked();
   void stop_if_revoked_are_needed(const etcdserverpb::StatusResponse& status);
   void restart_etcd();
+  void on_rename();
+  void resume_etcd(bool for_a_copy);
   void follow_certificates();
   void certify_etcd();
 
@@ -109,7 +115,8 @@ class Supervisor {
   Time look_for_hang_at_;
   uint64_t applied_at_last_look_ = 0;
   int looks_at_hang_ = 0;
-  uint64_t database_inode_ = 0;
+  // It exists while `etcd_` does.
+  std::optional<RenameGuard> guard_;
   std::optional<EtcdProcess> etcd_;
   std::optional<EtcdAdmin> admin_;
   // A check of the live database, while one is under way. It uses `admin_`.
@@ -125,8 +132,10 @@ class Supervisor {
   bool revoked_were_needed_ = false;
   // Set while etcd runs with an older list of revoked certificates.
   std::optional<Time> restart_by_;
-  // Set if etcd was restarted with its identity: the entry that it had committed then.
-  std::optional<uint64_t> resumed_with_;
+  // etcd was restarted with its identity.
+  bool resumed_ = false;
+  // The last entry that etcd has said is committed, under its present identity.
+  uint64_t committed_ = 0;
 };
 
 }  // namespace baton::member

@@ -59,11 +59,12 @@ void Upkeep::keep_quota(const etcdserverpb::StatusResponse& status) try {
   if (!reclaims) return;
   log::error("the store has reached its quota, and refuses writes. If that lasts, raise --quota on every member",
              {{"bytes", status.dbsize()}, {"bytes_in_use", status.dbsizeinuse()}});
-  if (static_cast<double>(status.dbsizeinuse()) < kDefragmentBelowUse * static_cast<double>(status.dbsize())) {
-    etcd_.defragment();
-  }
+  const bool gains =
+      static_cast<double>(status.dbsizeinuse()) < kDefragmentBelowUse * static_cast<double>(status.dbsize());
+  // In a store of several, etcd is restarted after this (rename_guard.h), and its next run clears the alarm.
+  if (gains && is_full(status) && Time::clock::now() >= started_at_ + kReclaimEvery) etcd_.defragment();
   // Those of other members too, since they may be gone. One that is there, and still full, raises its own again.
-  if (!is_full(etcd_.progress())) etcd_.clear_quota_alarms();
+  if (const auto latest = etcd_.status(); latest && !is_full(*latest)) etcd_.clear_quota_alarms();
 } catch (const std::runtime_error& error) {
   log::warning("cannot make room in the store", {{"error", error.what()}});
 }

@@ -30,6 +30,7 @@ class Upkeep {
   const Disk& disk_;
   const EtcdSettings& settings_;
   const Rewriter& rewriter_;
+  const Time started_at_ = Time::clock::now();
   Time write_at_;
   Time reclaim_at_;
   // Only count_and_compact() uses these two.
