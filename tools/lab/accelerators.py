@@ -1,0 +1,47 @@
+"""The test accelerator (accelerator/), which hosts with Debian 13 have, and its own small guest."""
+
+import json
+import socket
+import uuid
+
+from .machines import address, on
+
+TYPE = "/sys/class/mdev_bus/accel/mdev_supported_types/accel-test"
+SERIAL_PORT = 4442
+
+
+class Accelerator:
+    """A new mediated device. Its settings are those of `struct settings` in accel.h, and `regrow`."""
+
+    def __init__(self, host: str, **settings: int) -> None:
+        name = uuid.uuid4()
+        self.host, self.path = host, f"/sys/bus/mdev/devices/{name}"
+        on(host, f"echo {name} >{TYPE}/create")
+        self.set(**settings)
+
+    def set(self, **settings: int) -> None:
+        on(self.host, "\n".join(f"echo {value} >{self.path}/accel/{name}" for name, value in settings.items()))
+
+    def status(self) -> dict[str, int]:
+        status: dict[str, int] = json.loads(on(self.host, f"cat {self.path}/accel/status").stdout)
+        return status
+
+
+def guest_flags(devices: list[Accelerator]) -> str:
+    """For a QEMU that runs guest.c with those devices."""
+    flags = "-m 32M -machine smm=off -no-reboot -kernel /opt/accelerator/guest"
+    flags += f" -serial tcp:{address(devices[0].host)}:{SERIAL_PORT},server=on,wait=off"
+    for number, device in enumerate(devices):
+        flags += f" -device vfio-pci,id=d{number},sysfsdev={device.path},addr={number + 2:x},enable-migration=on"
+    return flags
+
+
+def ask_guest(host: str) -> tuple[int, int] | None:
+    """How many errors that guest has found in its devices' registers and DMA, and how many devices it has."""
+    try:
+        with socket.create_connection((address(host), SERIAL_PORT), 20) as serial:
+            serial.sendall(b"?")
+            _, errors, devices = (int(word, 16) for word in serial.makefile().readline().split())
+    except (OSError, ValueError):
+        return None
+    return errors, devices
