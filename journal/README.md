@@ -52,6 +52,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [backends](backends.md): typed settings against opaque ones, the test hook, and the journal
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
 - [against-virsh](against-virsh.md): real guests against their targets and `virsh migrate`, and where a blackout goes
+- [comparing-memory-under-kvm](comparing-memory-under-kvm.md): hashing before KVM writes to an arriving guest, and naming the pages that differ
 - [qemu-process](qemu-process.md): real guests: carrying QEMU's stream, undoing a pause, keeping a disk whole, and what is left to do
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM

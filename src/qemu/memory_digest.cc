@@ -1,13 +1,25 @@
 // Reads the file, since mapping it would allocate the pages that the guest has never touched.
 #include "qemu/memory_digest.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
+#include <vector>
 
 #include "base/system_error.h"
+#include "hypervisor/shape.h"
 
 namespace baton::qemu {
+namespace {
+
+constexpr uint64_t kPage = hypervisor::kPage.count();
+// A prime, so that pages a power of two apart fall into different groups. The summary then takes 4 KB.
+constexpr int kGroups = 251;
+constexpr size_t kMostPagesNamed = 8;
+
+}  // namespace
 
 std::optional<uint64_t> MemoryDigest::advance(const Descriptor& memory) {
   constexpr int kReadsInAStep = 16;
@@ -17,10 +29,49 @@ std::optional<uint64_t> MemoryDigest::advance(const Descriptor& memory) {
     const ssize_t length = ::pread(memory.get(), bytes.data(), bytes.size(), offset_);
     if (length < 0) throw_system_error("cannot read the guest's memory");
     digest_ = XXH3_64bits_withSeed(bytes.data(), length, digest_);
+    add_to_summary(std::span(bytes).first(length));
     offset_ += length;
     done_ = length == 0;
   }
   return digest_;
+}
+
+void MemoryDigest::add_to_summary(std::span<const std::byte> pages) {
+  summary_.mutable_sums()->Resize(kGroups, 0);
+  summary_.mutable_weighted_sums()->Resize(kGroups, 0);
+  for (size_t start = 0; start < pages.size(); start += kPage) {
+    const uint64_t page = (offset_ + start) / kPage;
+    const uint64_t hash = XXH3_64bits(&pages[start], std::min(kPage, pages.size() - start));
+    const int group = static_cast<int>(page % kGroups);
+    summary_.set_sums(group, summary_.sums(group) + hash);
+    summary_.set_weighted_sums(group, summary_.weighted_sums(group) + hash * page);
+  }
+}
+
+std::string MemoryDigest::differences_from(const vm::MemorySummary& other) const {
+  // The digests are compared in any case.
+  if (other.sums_size() != summary_.sums_size() || other.weighted_sums_size() != other.sums_size()) return "";
+  const uint64_t pages = (offset_ + kPage - 1) / kPage;
+  std::vector<uint64_t> addresses;
+  size_t unnamed = 0;
+  for (int group = 0; group < summary_.sums_size(); ++group) {
+    const uint64_t gap = summary_.sums(group) - other.sums(group);
+    const uint64_t weighted_gap = summary_.weighted_sums(group) - other.weighted_sums(group);
+    if (gap == 0 && weighted_gap == 0) continue;
+    uint64_t page = group;
+    while (page < pages && gap * page != weighted_gap) page += kGroups;
+    if (page < pages) {
+      addresses.push_back(page * kPage);
+    } else {
+      unnamed += 2;
+    }
+  }
+  if (addresses.empty()) return unnamed == 0 ? "" : fmt::format("at least {} pages", unnamed);
+  std::ranges::sort(addresses);
+  unnamed += std::max(addresses.size(), kMostPagesNamed) - kMostPagesNamed;
+  addresses.resize(std::min(addresses.size(), kMostPagesNamed));
+  return fmt::format("the page{} at {:#x}{}", addresses.size() == 1 ? "" : "s", fmt::join(addresses, ", "),
+                     unnamed == 0 ? "" : fmt::format(" and at least {} more", unnamed));
 }
 
 }  // namespace baton::qemu

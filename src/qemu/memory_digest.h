@@ -1,11 +1,18 @@
 // A hash of all of a stopped guest's memory, for QemuSettings.compare_memory. It is made in steps, so that the
 // watchdog gets its turns.
+//
+// A summary of fixed size goes with it, from which another host can tell which pages differ. The pages are dealt into
+// groups. Each group has the sum of its pages' hashes, and the sum of each hash times its page's number. If one page of
+// a group differs, the second sum is off by that page's number times as much as the first.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <span>
+#include <string>
 
 #include "base/descriptor.h"
+#include "baton/vm.pb.h"
 
 namespace baton::qemu {
 
@@ -15,9 +22,17 @@ class MemoryDigest {
   std::optional<uint64_t> advance(const Descriptor& memory);
   bool under_way() const { return offset_ > 0 && !done_; }
 
+  // These two need advance() to have returned the digest.
+  const vm::MemorySummary& summary() const { return summary_; }
+  // Which pages differ, such as "the page at 0x1000". Empty if none does.
+  std::string differences_from(const vm::MemorySummary& other) const;
+
  private:
+  void add_to_summary(std::span<const std::byte> pages);
+
   off_t offset_ = 0;
   uint64_t digest_ = 0;
+  vm::MemorySummary summary_;
   bool done_ = false;
 };
 

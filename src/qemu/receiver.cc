@@ -1,7 +1,5 @@
-// Feeds QEMU its stream, and throws its return path away.
+// Feeds QEMU its stream, and says what it then holds.
 #include "qemu/receiver.h"
-
-#include <sys/socket.h>
 
 #include "hypervisor/handover/failure.h"
 #include "hypervisor/ipc/channel.h"
@@ -11,35 +9,37 @@ namespace {
 
 constexpr Duration kLookAtPortsEvery = 20ms;
 
+IncomingSocket begin_incoming(Machine& machine) {
+  auto [socket, far_end] = hypervisor::socket_pair();
+  machine.migrate("migrate-incoming", far_end);
+  return {std::move(socket), /*holds_end=*/static_cast<bool>(machine.memory())};
+}
+
 }  // namespace
 
 Receiver::Receiver(Machine& machine, const hypervisor::SharedLayout& shared)
-    : number_(stream_number(shared)), stream_(shared), machine_(machine) {
-  Descriptor far_end;
-  std::tie(socket_, far_end) = hypervisor::socket_pair();
-  machine_.migrate("migrate-incoming", far_end);
-}
+    : number_(stream_number(shared)), stream_(shared), machine_(machine), socket_(begin_incoming(machine)) {}
 
 void Receiver::watch(hypervisor::Poller& poller) const {
-  if (socket_) poller.watch(socket_.get(), stream_.offset() < landed_ ? POLLIN | POLLOUT : POLLIN);
+  socket_.watch(poller, /*has_more=*/stream_.offset() < landed_);
   if (!ports_forward_) poller.wake_by(Time::clock::now() + kLookAtPortsEvery);
   if (memory_digest_.under_way()) poller.wake_by(Time::clock::now());
 }
 
 std::optional<vm::Loading> Receiver::on_wake() {
   if (!ports_forward_) ports_forward_ = std::ranges::all_of(machine_.nics(), &Nic::forwards);
-  std::array<std::byte, 256> return_path{};
-  if (socket_ && ::recv(socket_.get(), return_path.data(), return_path.size(), MSG_DONTWAIT) == 0) socket_ = {};
+  socket_.on_wake();
   // After a failure QEMU exits, and says why.
-  if (!socket_ && stream_.offset() < landed_ && machine_.migration() == "completed") {
+  const bool has_more = stream_.offset() < landed_ || socket_.holds_some();
+  if (!socket_.is_open() && has_more && machine_.migration() == "completed") {
     throw handover::CorruptState("QEMU did not take all of the VM's state");
   }
 
   const uint64_t before = stream_.offset();
   while (stream_.offset() < landed_) {
     const std::span<std::byte> bytes = stream_.next(landed_);
-    const ssize_t length = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (length <= 0) break;
+    const size_t length = socket_.write(bytes);
+    if (length == 0) break;
     stream_.hash(bytes.first(length));
     stream_.advance(length);
   }
@@ -69,14 +69,29 @@ void Receiver::finish(const peer::Finish& finish) {
   }
   machine_.images().require_same(handover.images());
   step_ = handover.step();
+  sources_memory_ = handover.memory();
   finished_ = true;
   landed_ = std::max(landed_, *finish.stream_ends().rbegin());
 }
 
+void Receiver::require_same_memory() const {
+  const std::string pages = memory_digest_.differences_from(sources_memory_);
+  if (pages.empty()) return;
+  if (stream_.digest() != sources_memory_.stream_digest()) {
+    throw handover::CorruptState("the guest's memory was damaged on its way here, in " + pages);
+  }
+  throw handover::CorruptState(
+      "all that QEMU sent has arrived intact, and yet the guest's memory differs from the source's in " + pages,
+      "suspect a write that the source's QEMU or kernel did not track, and move no guest with those versions");
+}
+
 std::optional<peer::Seal> Receiver::digest() {
-  if (stream_.offset() < landed_ || machine_.migration() != "completed") return std::nullopt;
+  if (stream_.offset() < landed_ || !socket_.reach_last_byte()) return std::nullopt;
   const std::optional<uint64_t> memory = memory_digest_.advance(machine_.memory());
   if (!memory) return std::nullopt;
+  socket_.release();
+  if (machine_.migration() != "completed") return std::nullopt;
+  require_same_memory();
   if (!std::ranges::all_of(machine_.nics(), &Nic::forwards)) {
     throw std::runtime_error("a bridge has stopped forwarding the guest's frames; check this host's network");
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "hypervisor/handover/backend.h"
+#include "qemu/incoming_socket.h"
 #include "qemu/machine/machine.h"
 #include "qemu/memory_digest.h"
 #include "qemu/stream.h"
@@ -24,16 +25,18 @@ class Receiver final : public handover::Receiver {
   std::optional<peer::Seal> digest() override;
 
  private:
+  void require_same_memory() const;
+
   const uint32_t number_;
   Stream stream_;
   Machine& machine_;
-  // This is closed once QEMU has closed its end.
-  Descriptor socket_;
+  IncomingSocket socket_;
   uint64_t landed_ = 0;
   uint64_t step_ = 0;
   bool ports_forward_ = false;
   bool finished_ = false;
   MemoryDigest memory_digest_;
+  vm::MemorySummary sources_memory_;
 };
 
 }  // namespace baton::qemu

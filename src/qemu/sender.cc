@@ -27,6 +27,14 @@ bool is_over(const std::string& status) {
   return status == "completed" || status == "cancelled" || status == "failed";
 }
 
+// QEMU would otherwise fetch them from KVM after it has last read the dirty log. If a vCPU's thread is preempted as it
+// does, KVM notes that in the guest's record of stolen time. That write is harmless to lose, but fails a comparison.
+void fetch_registers(Monitor& monitor) {
+  monitor.post({.name = "human-monitor-command",
+                .arguments = {{"command-line", "info registers -a"}},
+                .on_error = [](const std::string&) {}});
+}
+
 }  // namespace
 
 void Sender::watch(hypervisor::Poller& poller) const {
@@ -241,6 +249,7 @@ size_t Sender::take_saved(std::span<std::byte> into) {
 
 void Sender::save() {
   machine_.history().on_switchover();
+  if (machine_.memory()) fetch_registers(machine_.monitor());
   mode_ = Mode::kSaving;
   on_wake();
 }
@@ -266,6 +275,10 @@ std::optional<vm::Stopped> Sender::saved() {
   handover.set_accelerator(machine_.accelerator());
   handover.set_step(machine_.history().step());
   *handover.mutable_images() = images_.identities;
+  if (machine_.memory()) {
+    *handover.mutable_memory() = memory_digest_.summary();
+    handover.mutable_memory()->set_stream_digest(stream_->digest());
+  }
   stopped.set_machine_state(handover.SerializeAsString());
   return stopped;
 }

@@ -36,10 +36,11 @@ class Stream {
     XXH3_64bits_update(&hash_, bytes.data(), bytes.size());
     hashed_ += bytes.size();
   }
+  uint64_t digest() const { return XXH3_64bits_digest(&hash_); }
   peer::Seal seal(uint64_t memory_digest) const {
     peer::Seal seal;
     seal.set_step(hashed_);
-    seal.set_digest(XXH3_64bits_digest(&hash_) ^ memory_digest);
+    seal.set_digest(digest() ^ memory_digest);
     return seal;
   }
 

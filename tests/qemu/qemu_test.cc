@@ -229,21 +229,45 @@ TEST_F(RealGuest, AThrottledGuestsVcpuIsHeldAndLetGo) {
   EXPECT_TRUE(source.matches_reference(spec));
 }
 
-TEST_F(RealGuest, TheFullComparisonFindsAPageThatTrackingMissed) {
-  spec.mutable_qemu()->set_compare_memory(true);
-  source.start(spec);
-  ASSERT_TRUE(source.matches_reference(spec));
-  retry(1).complete();
+// The guest has moved once, and is on its way back.
+class MissedWrite : public RealGuest {
+ protected:
+  void SetUp() override {
+    RealGuest::SetUp();
+    if (IsSkipped()) return;
+    spec.mutable_qemu()->set_compare_memory(true);
+    source.start(spec);
+    ASSERT_TRUE(source.matches_reference(spec));
+    retry(1).complete();
 
-  Mover mover(world, destination, source, spec, 2);
-  // To the end of the first round.
-  do {
-    mover.copy_devices();
-  } while (mover.status(0).dirty_bytes() > 0);
-  destination.write_behind_qemus_back(20_MiB);
-  mover.pause();
-  const vm::Stopped stopped = mover.stop_copy();
-  const peer::Seal verified = mover.finish(stopped);
+    mover.emplace(world, destination, source, spec, 2);
+    // To the end of the first round.
+    do {
+      mover->copy_devices();
+    } while (mover->status(0).dirty_bytes() > 0);
+    destination.write_behind_qemus_back(20_MiB);
+    mover->pause();
+    stopped = mover->stop_copy();
+  }
+
+  std::optional<Mover> mover;
+  vm::Stopped stopped;
+};
+
+TEST_F(MissedWrite, IsFoundByTheFullComparisonWhichNamesItsPage) {
+  mover->send_rest(stopped);
+  const Event event = source.await(Event::kFailed);
+  EXPECT_TRUE(event.corrupt());
+  EXPECT_TRUE(event.failed().ends_with("differs from the source's in the page at 0x1400000")) << event.failed();
+  EXPECT_NE(event.remedy().find("did not track"), std::string::npos) << event.remedy();
+}
+
+TEST_F(MissedWrite, ChangesTheDigestOfASourceThatSendsNoSummary) {
+  vm::QemuHandover handover;
+  ASSERT_TRUE(handover.ParseFromString(stopped.machine_state()));
+  handover.clear_memory();
+  stopped.set_machine_state(handover.SerializeAsString());
+  const peer::Seal verified = mover->finish(stopped);
   EXPECT_EQ(verified.step(), stopped.seal().step());
   EXPECT_NE(verified.digest(), stopped.seal().digest());
 }

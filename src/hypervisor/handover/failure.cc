@@ -19,7 +19,10 @@ vm::Event failed_event(uint64_t attempt, const std::exception& error) {
   vm::Event event;
   event.set_attempt(attempt);
   event.set_failed(error.what());
-  event.set_corrupt(dynamic_cast<const CorruptState*>(&error) != nullptr);
+  if (const auto* corruption = dynamic_cast<const CorruptState*>(&error)) {
+    event.set_corrupt(true);
+    event.set_remedy(corruption->remedy);
+  }
   if (const auto* failure = dynamic_cast<const DeviceFailure*>(&error)) {
     event.mutable_faulty_devices()->Assign(failure->devices.begin(), failure->devices.end());
   }

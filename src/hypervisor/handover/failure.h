@@ -2,6 +2,7 @@
 #pragma once
 
 #include <stdexcept>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -11,7 +12,11 @@ namespace baton::handover {
 
 // The state that a destination was sent is damaged.
 struct CorruptState : std::runtime_error {
-  using std::runtime_error::runtime_error;
+  explicit CorruptState(const std::string& what, std::string what_to_do = "")
+      : std::runtime_error(what), remedy(std::move(what_to_do)) {}
+
+  // Empty if the hosts' hardware is the suspect.
+  std::string remedy;
 };
 
 // The VM cannot go on without these devices.

@@ -164,8 +164,9 @@ void Destination::on_vm_event(const vm::Event& event, Actions& actions) {
   if (event.has_verified()) on_verified(event.verified(), actions);
   if (event.has_pong() && --unanswered_pings_ == 0 && stage_ == Stage::kProbing) run(actions);
   if (event.corrupt()) {
+    actions.note("checksum_mismatch");
     drop(failed_ending(v1::REASON_CHECKSUM, Retry::kMayHelp, event.failed(),
-                       "check both hosts' memory and network cards"),
+                       event.remedy().empty() ? "check both hosts' memory and network cards" : event.remedy()),
          actions);
   }
   if (event.has_failed() && !event.faulty_devices().empty()) {

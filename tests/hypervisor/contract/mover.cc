@@ -119,13 +119,17 @@ vm::Stopped Mover::stop_copy() {
   return from_.await(Event::kStopped).stopped();
 }
 
-peer::Seal Mover::finish(const vm::Stopped& stopped) {
+void Mover::send_rest(const vm::Stopped& stopped) {
   copy_memory();
   while (!all_devices([this](uint32_t n) { return status(n).ended(); })) copy_devices();
   vm::Command verify = command(attempt_, "verify {}");
   verify.mutable_verify()->set_machine_state(stopped.machine_state());
   for (const vm::DeviceStatus& status : statuses_) verify.mutable_verify()->add_stream_ends(status.offset());
   to_.send(verify);
+}
+
+peer::Seal Mover::finish(const vm::Stopped& stopped) {
+  send_rest(stopped);
   return to_.await(Event::kVerified).verified();
 }
 

@@ -28,6 +28,7 @@ class Mover {
 
   void pause(Duration budget = kAmpleBudget);
   vm::Stopped stop_copy();
+  void send_rest(const vm::Stopped& stopped);
   // Sends all the rest. Returns what the destination verified.
   peer::Seal finish(const vm::Stopped& stopped);
   void give_up(const peer::Seal& seal, Duration reserve = 1ms);
