@@ -5,6 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from google.protobuf import descriptor_pb2
 from support.api import channel
 from support.cluster import REPOSITORY, SMALL, environment
@@ -13,6 +14,8 @@ from support.cluster import REPOSITORY, SMALL, environment
 def standard_messages(path, directory):
     """The module for one of gRPC's own .proto files."""
     source = Path("/usr/share/grpc-proto/grpc", path)
+    if not source.exists():
+        pytest.skip("this needs the package grpc-proto, which Debian 13 lacks")
     subprocess.run(["protoc", f"-I{source.parent}", f"--python_out={directory}", source], check=True)
     spec = importlib.util.spec_from_file_location(source.stem, directory / f"{source.stem}_pb2.py")
     module = importlib.util.module_from_spec(spec)
