@@ -8,8 +8,9 @@ baton_library(baton_qemu_probe
   USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json)
 
 baton_library(baton_qemu
-  SOURCES device_port.cc dirty_estimate.cc flush_ahead.cc memory_digest.cc name_check.cc power_off_note.cc receiver.cc
-          incoming_socket.cc sender.cc vm_loop.cc whole_vm.cc
+  SOURCES device_port.cc dirty_estimate.cc flush_ahead.cc name_check.cc power_off_note.cc receiver.cc
+          sender.cc vm_loop.cc whole_vm.cc
+          comparison/incoming_socket.cc comparison/memory_digest.cc
           machine/command_line.cc machine/console.cc machine/disks.cc machine/flush_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
   USES baton_handover baton_log baton_messages baton_qemu_probe baton_storage_folder xxhash protobuf::libprotobuf)

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "hypervisor/handover/backend.h"
-#include "qemu/incoming_socket.h"
+#include "qemu/comparison/incoming_socket.h"
+#include "qemu/comparison/memory_digest.h"
 #include "qemu/machine/machine.h"
-#include "qemu/memory_digest.h"
 #include "qemu/stream.h"
 
 namespace baton::qemu {

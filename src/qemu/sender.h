@@ -8,10 +8,10 @@
 #include <optional>
 
 #include "hypervisor/handover/backend.h"
+#include "qemu/comparison/memory_digest.h"
 #include "qemu/dirty_estimate.h"
 #include "qemu/flush_ahead.h"
 #include "qemu/machine/machine.h"
-#include "qemu/memory_digest.h"
 #include "qemu/name_check.h"
 #include "qemu/pause_cost.h"
 #include "qemu/stream.h"

@@ -7,8 +7,8 @@
 #include <random>
 
 #include "hypervisor/ipc/channel.h"
-#include "qemu/incoming_socket.h"
-#include "qemu/memory_digest.h"
+#include "qemu/comparison/incoming_socket.h"
+#include "qemu/comparison/memory_digest.h"
 
 namespace baton::qemu {
 namespace {

@@ -1,5 +1,5 @@
 // Reads the file, since mapping it would allocate the pages that the guest has never touched.
-#include "qemu/memory_digest.h"
+#include "qemu/comparison/memory_digest.h"
 
 #include <fmt/format.h>
 #include <xxhash.h>

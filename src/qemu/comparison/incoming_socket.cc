@@ -1,6 +1,6 @@
 // QEMU reads ahead into a buffer, so a drained socket does not show that it has acted on what it has read. But it reads
 // again only when it has. So two bytes are held back, and the first is sent once the socket has drained.
-#include "qemu/incoming_socket.h"
+#include "qemu/comparison/incoming_socket.h"
 
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
