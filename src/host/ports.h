@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 
 #include "base/ids.h"
@@ -68,6 +69,8 @@ class Machine {
   virtual bool vms_are_in_scope() const { return false; }
   // Whether it has adopted VMs that an agent with another lock id left, and so hold no lock under this one.
   virtual bool has_vms_of_another_host(uint32_t /*lock_id*/) const { return false; }
+  // v1.HostSpec.levels, as they are now.
+  virtual std::map<std::string, uint32_t> levels() const { return {}; }
 };
 
 enum class Role { kSource, kDestination };

@@ -2,6 +2,7 @@
 #include "host/session.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/check.h"
 
@@ -158,6 +159,9 @@ void Session::send(cluster::HostMessage message) {
 void Session::send_heartbeat(Time now, cluster::HostMessage message) {
   const cluster::HostHeartbeat& heartbeat = message.heartbeat();
   std::string status = heartbeat.backlog().SerializeAsString() + heartbeat.inventory().SerializeAsString();
+  for (const auto& [name, level] :
+       std::map<std::string, uint32_t>(heartbeat.levels().begin(), heartbeat.levels().end()))
+    status += name + std::to_string(level);
   const uint64_t clock_id = heartbeat.clock().heard().clock_id();
   const bool new_echo = std::exchange(echoed_clock_, clock_id) != clock_id;
   const bool news = !heartbeat.vms().empty() || heartbeat.has_traffic() || new_echo || status != last_status_;

@@ -26,12 +26,14 @@ void VmHealth::on_event(const vm::Event& event) {
   // From then on it only waits to be ended.
   if (event.has_powered_off() || event.has_never_ran()) stop_looking();
   if (event.has_found() || event.has_precopying()) hung_devices_.clear();
+  if (event.has_pong()) network_trouble_ = event.network_trouble();
   if (event.has_hung()) hung_devices_.assign(event.faulty_devices().begin(), event.faulty_devices().end());
 }
 
 void VmHealth::stop_looking() {
   next_look_ = kNever;
   unresponsive_ = false;
+  network_trouble_.clear();
   looks_since_answer_ = 0;
 }
 
@@ -62,6 +64,7 @@ std::string VmHealth::warning(Time now) const {
   } else if (!hung_devices_.empty()) {
     parts.push_back(migration::name_devices(hung_devices_) + " hung, so " + migration::kCannotMigrate);
   }
+  if (!network_trouble_.empty()) parts.push_back("its guest has no network: " + network_trouble_);
   if (const auto crashes = crashes_.end() - std::ranges::upper_bound(crashes_, now - kRecent); crashes > 1)
     parts.push_back(fmt::format("it has crashed {} times in the last hour", crashes));
   return fmt::format("{}", fmt::join(parts, "; "));

@@ -28,6 +28,7 @@ class VmHealth {
   void stop_looking();
 
   std::vector<uint32_t> hung_devices_;
+  std::string network_trouble_;
   // The recent ones, oldest first.
   std::vector<Time> crashes_;
   // kNever unless the process answers pings.

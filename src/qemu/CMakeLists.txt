@@ -1,10 +1,11 @@
 # Controllers and the command line use this one too.
-baton_library(baton_qemu_settings SOURCES settings/settings.cc USES baton_base baton_vm_messages fmt::fmt xxhash)
+baton_library(baton_qemu_settings SOURCES settings/levels.cc settings/settings.cc
+  USES baton_base baton_vm_messages fmt::fmt xxhash)
 
 # An agent asks QEMU what it can do.
 baton_library(baton_qemu_probe
   SOURCES process/confinement.cc machine/image_file.cc process/launch.cc machine/monitor.cc machine/old_process.cc
-          machine/probe.cc
+          machine/probe.cc network/links.cc
   USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json)
 
 baton_library(baton_qemu

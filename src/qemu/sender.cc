@@ -266,6 +266,8 @@ std::optional<vm::Stopped> Sender::saved() {
   handover.set_accelerator(machine_.accelerator());
   handover.set_step(machine_.history().step());
   *handover.mutable_images() = images_.identities;
+  const Levels needed = levels_needed_by(machine_.spec(), machine_.levels());
+  handover.mutable_levels()->insert(needed.begin(), needed.end());
   stopped.set_machine_state(handover.SerializeAsString());
   return stopped;
 }

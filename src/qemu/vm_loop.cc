@@ -160,6 +160,7 @@ bool VmLoop::await_agent() {
 }
 
 void VmLoop::tell_agent(vm::Event event) {
+  if (event.has_pong() && machine_) event.set_network_trouble(machine_->network_trouble());
   const bool shares = event.has_precopying() || event.has_receiving();
   shares ? agent_.share(std::move(event), shared()) : agent_.tell(event);
 }

@@ -68,9 +68,11 @@ std::string first_few(const auto& items, size_t total) {
   return total > shown ? fmt::format("{},+{}", text, total - shown) : text;
 }
 
-std::vector<std::string> pairs(const google::protobuf::Map<std::string, std::string>& labels) {
+template <typename Value>
+std::vector<std::string> pairs(const google::protobuf::Map<std::string, Value>& labels) {
   std::vector<std::string> all;
-  for (const auto& [key, value] : std::map(labels.begin(), labels.end())) all.push_back(key + "=" + value);
+  for (const auto& [key, value] : std::map(labels.begin(), labels.end()))
+    all.push_back(fmt::format("{}={}", key, value));
   return all;
 }
 
@@ -387,6 +389,7 @@ std::string details(const v1::Host& host) {
       {"Protocol", word(spec.protocol())},
       {"Backends", joined(hypervisor::backends_of(spec))},
       {"Features", fmt::format("{}", fmt::join(spec.features(), " "))},
+      {"Levels", joined(pairs(spec.levels()))},
       {"Lacks", joined(spec.lacks())},
       {"Slots", fmt::format("{} in use and {} reserved, of {}", host.vms(), host.reserved_slots(), spec.vm_slots())},
       {"Memory", usage(host.used_memory_bytes(), limit_of(spec.memory_bytes()), size)},

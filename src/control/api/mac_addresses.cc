@@ -17,7 +17,11 @@ constexpr uint64_t kAddressKeys = 4096;
 
 absl::Status reserve_mac_addresses(store::Transaction& transaction, const cluster::VmRecord& vm, const Fleet& fleet) {
   std::set<std::string> topics;
-  for (const std::string& address : qemu::addresses_of(VmName{vm.name()}, vm.spec().qemu())) {
+  const std::vector<std::string> addresses = qemu::addresses_of(VmName{vm.name()}, vm.spec().qemu());
+  for (const std::string& address : addresses) {
+    if (std::ranges::count(addresses, address) > 1) {
+      return absl::InvalidArgumentError(fmt::format("two NICs have the MAC address {}; give each its own", address));
+    }
     if (const Names& holders = fleet.vms_with_address(address); !holders.empty()) {
       return refused("VM {} has the MAC address {}; choose another, or delete that VM", *holders.begin(), address);
     }

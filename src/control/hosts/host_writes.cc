@@ -5,6 +5,7 @@
 #include "control/hosts/unrecorded.h"
 #include "control/renaming/renaming.h"
 #include "control/requests/agent_version.h"
+#include "control/requests/validation.h"
 #include "control/state/keys.h"
 #include "migration/ownership/record.h"
 
@@ -109,6 +110,18 @@ cluster::ControllerMessage superseded(bool fenced) {
   cluster::ControllerMessage message;
   message.mutable_superseded()->set_fenced(fenced);
   return message;
+}
+
+void HostWrites::set_levels(const Host& host, RunNumber run, const cluster::HostHeartbeat& heartbeat,
+                            const Done& done) {
+  cluster::HostRecord record = host.record;
+  *record.mutable_spec()->mutable_levels() = heartbeat.levels();
+  // The mirror's copy of a record from before a restore is not what the store holds.
+  const bool may_write = host.accounted_for && run.is(record.run()) && !record.fenced();
+  if (!may_write || !validate(record.spec()).ok()) return done(std::nullopt);
+  store::Transaction transaction{.conditions = {context_.store.in_this_timeline()}};
+  swap_in(transaction, keys::kHost + host.name, host.revision, record);
+  context_.commit(std::move(transaction), [done](const store::Outcome&) { done(std::nullopt); });
 }
 
 void HostWrites::register_run(const cluster::Hello& hello, const Host* former, std::function<void()> done) {

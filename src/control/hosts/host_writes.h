@@ -26,6 +26,7 @@ class HostWrites {
   // Registers the run after the one in the mirror. `done` learns the result from the mirror too.
   // `former` is the host that has been renamed to this one, or null.
   void register_run(const cluster::Hello& hello, const Host* former, std::function<void()> done);
+  void set_levels(const Host& host, RunNumber run, const cluster::HostHeartbeat& heartbeat, const Done& done);
   void change(Author author, cluster::ChangeRequest request, Done done);
   void append(Author author, const cluster::AppendRequest& request, Done done);
 

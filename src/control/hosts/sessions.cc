@@ -93,7 +93,10 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   }
   from->heard = context_.now();
   if (!from->host) return on_message_before_welcome(*from, message);
-  if (message.has_heartbeat()) return listener_.on_heartbeat(*from->host, message.heartbeat());
+  if (message.has_heartbeat()) {
+    follow_levels(*from, message.heartbeat());
+    return listener_.on_heartbeat(*from->host, message.heartbeat());
+  }
   if (message.has_unrecorded()) {
     from->lists_nothing = message.unrecorded().copies().empty();
     return unrecorded_.on_list(*from->host, message.unrecorded());
@@ -103,6 +106,17 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   if (message.has_beats()) return listener_.on_beats(*from->host, message.beats());
   if (message.has_storage_probed()) return listener_.on_storage_probed(*from->host, message.storage_probed());
   relay_write(*from, message);
+}
+
+// If the write fails, the next heartbeat has it tried again.
+void Sessions::follow_levels(Session& session, const cluster::HostHeartbeat& heartbeat) {
+  if (heartbeat.levels().empty() || session.writes_in_flight >= most_writes(*session.host)) return;
+  const auto& recorded = session.host->spec().levels();
+  const auto is_recorded = [&](const auto& level) {
+    return recorded.contains(level.first) && recorded.at(level.first) == level.second;
+  };
+  if (std::all_of(heartbeat.levels().begin(), heartbeat.levels().end(), is_recorded)) return;
+  writes_.set_levels(*session.host, session.run, heartbeat, relay_to(session));
 }
 
 void Sessions::on_synced(Session& session, uint64_t revision) {

@@ -126,6 +126,7 @@ class Sessions : public Fleet::Listener {
   void on_rollout_step(const Host& host) override;
   void send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record, Revision revision);
 
+  void follow_levels(Session& session, const cluster::HostHeartbeat& heartbeat);
   void on_synced(Session& session, uint64_t revision);
   void on_hello(SessionId id, const cluster::Hello& hello);
   // Carries on with the session once the mirror is fresh.

@@ -19,6 +19,7 @@ Offer Offer::of(const v1::HostSpec& host) {
   return {.models = {host.device_models().begin(), host.device_models().end()},
           .backends = hypervisor::backends_of(host),
           .features = {host.features().begin(), host.features().end()},
+          .levels = {host.levels().begin(), host.levels().end()},
           .legacy = host.protocol() == v1::PROTOCOL_LEGACY,
           .pool = pool_label(host)};
 }
@@ -26,7 +27,7 @@ Offer Offer::of(const v1::HostSpec& host) {
 bool Requirements::met_by(const Offer& offer) const {
   if ((pool && *pool != offer.pool) || (reusable && offer.legacy)) return false;
   return offer.backends.contains(backend) && std::ranges::includes(offer.models, models) &&
-         std::ranges::includes(offer.features, features);
+         std::ranges::includes(offer.features, features) && qemu::shortfall(levels, offer.levels).empty();
 }
 
 Need Need::to_boot(const v1::VmSpec& spec) {
@@ -52,6 +53,8 @@ Need Need::to_migrate(const Vm& vm) {
   for (const std::string& feature : vm.owner->spec().features()) {
     if (feature == qemu::kKvm || feature == qemu::kEmulation) need.requirements.features.insert(feature);
   }
+  const auto& levels = vm.owner->spec().levels();
+  need.requirements.levels = qemu::levels_needed_by(vm.record.spec(), {levels.begin(), levels.end()});
   return need;
 }
 

@@ -6,6 +6,7 @@
 
 #include "control/placement/groups.h"
 #include "control/state/fleet.h"
+#include "qemu/settings/levels.h"
 
 namespace baton::control {
 
@@ -17,6 +18,7 @@ struct Offer {
   Names models;
   Names backends;
   Names features;
+  qemu::Levels levels;
   bool legacy = false;
   // The value of its label "pool".
   std::string pool;
@@ -32,6 +34,7 @@ struct Requirements {
   Names models;
   std::string backend;
   Names features;
+  qemu::Levels levels;
   // Two legacy hosts cannot move a device that can regrow.
   bool reusable = false;
   // A VM stays in its pool. A new one may go anywhere.

@@ -18,19 +18,27 @@ std::string in_words(const Requirements& wanted) {
   if (!wanted.models.empty()) parts.push_back(fmt::format("device models [{}]", fmt::join(wanted.models, ", ")));
   if (parts.empty() || wanted.backend != hypervisor::kSimulatedBackend) parts.push_back("backend " + wanted.backend);
   if (!wanted.features.empty()) parts.push_back(fmt::format("features [{}]", fmt::join(wanted.features, ", ")));
+  if (!wanted.levels.empty()) parts.push_back(qemu::describe(wanted.levels));
   return fmt::format("{}{}", fmt::join(parts, " and "), wanted.reusable ? " with the reusable protocol" : "");
 }
 
-// Of its features, only those that no host offers; or all, if each is offered somewhere.
-Requirements lacking(Requirements wanted, FindRoom find_room) {
-  Names missing;
+// Of its features and levels, only those that no host offers; or all, if each is offered somewhere.
+Requirements lacking(const Requirements& wanted, FindRoom find_room) {
+  Requirements bare = wanted;
+  bare.features.clear();
+  bare.levels.clear();
+  Requirements missing = bare;
   for (const std::string& feature : wanted.features) {
-    Requirements only_that = wanted;
+    Requirements only_that = bare;
     only_that.features = {feature};
-    if (!find_room({only_that, {}})) missing.insert(feature);
+    if (!find_room({only_that, {}})) missing.features.insert(feature);
   }
-  if (!missing.empty()) wanted.features = missing;
-  return wanted;
+  for (const auto& level : wanted.levels) {
+    Requirements only_that = bare;
+    only_that.levels = {level};
+    if (!find_room({only_that, {}})) missing.levels.insert(level);
+  }
+  return missing == bare ? wanted : missing;
 }
 
 std::string in_pool(const std::string& pool) {
@@ -108,6 +116,11 @@ v1::Failure does_not_fit(const Room& room, const Need& need) {
         v1::REASON_INCOMPATIBLE,
         fmt::format("host {} is {}, and the VM must stay {}", host, in_pool(room.offer->pool), in_pool(*pool)),
         "choose another, or change its label \"pool\"");
+  }
+  if (const qemu::Levels lacking = qemu::shortfall(need.requirements.levels, room.offer->levels); !lacking.empty()) {
+    return failure(v1::REASON_INCOMPATIBLE,
+                   fmt::format("host {} lacks {}, which the guest has where it is", host, qemu::describe(lacking)),
+                   "choose another host, or stop the guest and move it then");
   }
   if (!need.requirements.met_by(*room.offer)) {
     return failure(v1::REASON_INCOMPATIBLE, fmt::format("host {} does not offer {}", host, in_words(need.requirements)),

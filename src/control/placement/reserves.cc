@@ -65,7 +65,8 @@ int64_t places_wanted(const Need& need, const Demand& waiting) {
 
 bool is_choosier(const Requirements& one, const Requirements& other) {
   return !std::ranges::includes(other.models, one.models) || one.backend != other.backend ||
-         !std::ranges::includes(other.features, one.features) || (one.reusable && !other.reusable);
+         !std::ranges::includes(other.features, one.features) || (one.reusable && !other.reusable) ||
+         !qemu::shortfall(one.levels, other.levels).empty();
 }
 
 }  // namespace

@@ -5,7 +5,7 @@ baton_library(baton_host_io
 
 baton_library(baton_host_daemon
   SOURCES certificate_guard.cc flags.cc metrics.cc position_file.cc recorder.cc resource_flags.cc
-          real_guests/offer.cc test_points.cc
+          real_guests/network_levels.cc real_guests/offer.cc test_points.cc
   USES baton_qemu_probe baton_agent baton_host_io baton_tcp_peers baton_vm_link baton_http baton_settings xxhash)
 
 baton_program(baton-host SOURCES grpc_threads.cc linux_machine.cc main.cc

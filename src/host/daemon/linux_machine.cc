@@ -92,8 +92,11 @@ void KeptLockId::set(uint32_t id) {
 }
 
 LinuxMachine::LinuxMachine(const fs::path& root, const fs::path& run_dir, KeptLockId kept,
-                           hypervisor::ProcessHypervisor& hypervisor)
-    : hypervisor_(hypervisor), lock_id_file_(run_dir / kLockIdFile), kept_(std::move(kept)) {
+                           hypervisor::ProcessHypervisor& hypervisor, NetworkLevels levels)
+    : hypervisor_(hypervisor),
+      levels_(std::move(levels)),
+      lock_id_file_(run_dir / kLockIdFile),
+      kept_(std::move(kept)) {
   if (uint32_t id = 0; absl::SimpleAtoi(first_word(lock_id_file_), &id)) description_.set_lock_id(id);
   const fs::path boot_id = root / "proc/sys/kernel/random/boot_id";
   description_.set_boot_id(first_word(boot_id));

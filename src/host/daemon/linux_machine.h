@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "host/daemon/real_guests/network_levels.h"
 #include "host/ports.h"
 #include "hypervisor/client/process_hypervisor.h"
 
@@ -28,7 +29,7 @@ class LinuxMachine final : public Machine {
  public:
   // Reads proc/ and sys/ under `root`. Throws std::runtime_error if there is no boot id.
   LinuxMachine(const std::filesystem::path& root, const std::filesystem::path& run_dir, KeptLockId kept,
-               hypervisor::ProcessHypervisor& hypervisor);
+               hypervisor::ProcessHypervisor& hypervisor, NetworkLevels levels);
 
   cluster::Machine describe() const override { return description_; }
   uint32_t kept_lock_id() const override { return kept_.get(); }
@@ -46,9 +47,11 @@ class LinuxMachine final : public Machine {
   bool has_vms_of_another_host(uint32_t lock_id) const override {
     return description_.lock_id() != 0 && description_.lock_id() != lock_id && !hypervisor_.vms().empty();
   }
+  qemu::Levels levels() const override { return levels_.read(); }
 
  private:
   hypervisor::ProcessHypervisor& hypervisor_;
+  const NetworkLevels levels_;
   const std::filesystem::path lock_id_file_;
   KeptLockId kept_;
   cluster::Machine description_;

@@ -54,10 +54,12 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
     command.add("-chardev", "socket,id=devices,fd=" + command.pass(attachments.device_port));
     command.add("-serial", "chardev:devices");
   }
+  // Of a NIC's offloads, only these are missing from some of the kernels that hosts may have.
+  const char* offloads = settings.hardware_version() == 0 ? "" : ",host_uso=off,guest_uso4=off,guest_uso6=off";
   for (int number = 0; number < settings.nics_size(); ++number) {
     command.add("-netdev", fmt::format("tap,id=nic{},fd={}", number, command.pass(attachments.taps.at(number))));
-    command.add("-device", fmt::format("virtio-net-pci,netdev=nic{},mac={},romfile=", number,
-                                       to_string(mac_of(arguments.vm, settings, number))));
+    command.add("-device", fmt::format("virtio-net-pci,netdev=nic{},mac={},romfile={}", number,
+                                       to_string(mac_of(arguments.vm, settings, number)), offloads));
   }
   add_images(command, settings, attachments.images);
   for (int boot_index = 0; const Disks::Disk& disk : attachments.disks) add_disk(command, disk, ++boot_index);

@@ -117,7 +117,10 @@ void Machine::watch(hypervisor::Poller& poller) const {
   poller.watch(process_.errors_fd());
   console_.watch(poller);
   throttle_.watch(poller);
-  for (const Nic& nic : nics_) nic.watch(poller);
+  for (const Nic& nic : nics_) {
+    nic.watch(poller);
+    if (may_wait_for_nics()) poller.wake_by(nic.next_look());
+  }
   flush_errors_.watch(poller);
   if (needs_cont()) poller.wake_by(std::max(continue_at_, Time::clock::now()));
   poller.wake_by(guest_announces_at_);
@@ -125,12 +128,31 @@ void Machine::watch(hypervisor::Poller& poller) const {
   if (running() && monitor_.idle()) poller.wake_by(press_power_button_at_);
 }
 
+// A guest that is paused or throttled would stand still for as long as this process waited.
+bool Machine::may_wait_for_nics() const {
+  return running() && throttle_.percent() == 0;
+}
+
+Levels Machine::levels() const {
+  Levels levels;
+  for (const Nic& nic : nics_) nic.add_levels_to(levels);
+  return levels;
+}
+
+std::string Machine::network_trouble() const {
+  const auto troubled = std::ranges::find_if(nics_, [](const Nic& nic) { return !nic.trouble().empty(); });
+  return troubled == nics_.end() ? "" : troubled->trouble();
+}
+
 Time Machine::hangs_at() const {
   return monitor_.idle() ? kNever : monitor_.silent_since() + hypervisor::kLongestSilenceOfQemu;
 }
 
 void Machine::on_wake(const hypervisor::Poller& poller) {
-  for (Nic& nic : nics_) nic.on_wake(poller);
+  for (Nic& nic : nics_) {
+    nic.on_wake(poller);
+    if (may_wait_for_nics()) nic.look_after();
+  }
   console_.on_wake(poller);
   if (poller.ready(process_.errors_fd())) read_errors();
   try {

@@ -41,6 +41,9 @@ class Machine {
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }
   std::vector<Nic>& nics() { return nics_; }
+  Levels levels() const;
+  // Why the guest has no network on some NIC. Empty if it has.
+  std::string network_trouble() const;
   RunHistory& history() { return history_; }
 
   void watch(hypervisor::Poller& poller) const;
@@ -88,6 +91,7 @@ class Machine {
   Time hangs_at() const;
   void run(const std::string& from);
   void on_event(const std::string& name, const nlohmann::json& data);
+  bool may_wait_for_nics() const;
   bool needs_cont() const;
   void keep_running();
   void on_cont_refused(const std::string& why);

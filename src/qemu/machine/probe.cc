@@ -62,6 +62,8 @@ Abilities try_accelerator(bool kvm) {
   };
 
   Abilities abilities{.features = {kvm ? kKvm : kEmulation}};
+  for (uint32_t version = 1; version <= kHardwareVersion; ++version)
+    abilities.features.insert(hardware_feature(version));
   try {
     ask_for_features(monitor, abilities);
     monitor.post({.name = "stop"});

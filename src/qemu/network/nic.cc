@@ -1,10 +1,8 @@
 // Makes the tap with ioctls, and records with a packet socket.
 #include "qemu/network/nic.h"
 
-#include <fcntl.h>
 #include <linux/if_packet.h>
 #include <linux/if_tun.h>
-#include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <net/ethernet.h>
 #include <net/if.h>
@@ -12,17 +10,19 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <xxhash.h>
 
 #include <cstring>
-#include <optional>
-#include <span>
+#include <filesystem>
+#include <fstream>
 
+#include "base/log.h"
 #include "base/system_error.h"
 
 namespace baton::qemu {
 namespace {
 
-// A bridge takes the lowest address of its ports as its own, and must not change that for a tap.
+// So that a bridge takes the address of any other port before a tap's.
 constexpr uint8_t kHighestOctet = 0xfe;
 // The header that carries checksum and segmentation offloads, as a packet socket has it.
 constexpr size_t kVirtioHeader = 10;
@@ -30,44 +30,21 @@ constexpr size_t kLargestFrame = 65 << 10;
 constexpr int kMostRecordedBytes = 4 << 20;
 // As many as a tap's queue holds.
 constexpr int kMostFramesAtOnce = 1000;
-// As in <linux/if_bridge.h>, which clashes with the C library's headers.
-constexpr uint8_t kPortDisabled = 0;
-constexpr uint8_t kPortForwarding = 3;
 // The kernel enables a new port within a second.
 constexpr Duration kLongestDisabled = 10s;
+constexpr Duration kLookEvery = 1s;
 
-// The contents of the netlink attribute of that type, if it is among these.
-std::span<const char> attribute_in(std::span<const char> attributes, uint16_t type) {
-  for (rtattr header{}; attributes.size() >= sizeof header;) {
-    std::memcpy(&header, attributes.data(), sizeof header);
-    if (header.rta_len < sizeof header || header.rta_len > attributes.size()) break;
-    if ((header.rta_type & NLA_TYPE_MASK) == type) return attributes.first(header.rta_len).subspan(sizeof header);
-    attributes = attributes.subspan(std::min<size_t>(RTA_ALIGN(header.rta_len), attributes.size()));
-  }
-  return {};
-}
-
-// Nothing if the kernel will not say. /sys may be another network namespace's.
-std::optional<uint8_t> state_of_port(int index) {
-  struct Head {
-    nlmsghdr message;
-    ifinfomsg link;
-  } head{{.nlmsg_len = sizeof(Head), .nlmsg_type = RTM_GETLINK, .nlmsg_flags = NLM_F_REQUEST}, {.ifi_index = index}};
-  const Descriptor socket{::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE)};
-  ::send(socket.get(), &head, sizeof head, 0);
-  std::array<char, 16 << 10> answer{};
-  const ssize_t length = ::recv(socket.get(), answer.data(), answer.size(), 0);
-  std::memcpy(&head, answer.data(), sizeof head);
-  if (std::cmp_less(length, sizeof head) || head.message.nlmsg_type != RTM_NEWLINK) return std::nullopt;
-  const auto kind = attribute_in(std::span(answer).first(length).subspan(sizeof head), IFLA_LINKINFO);
-  const auto state = attribute_in(attribute_in(kind, IFLA_INFO_SLAVE_DATA), IFLA_BRPORT_STATE);
-  return state.empty() ? kPortDisabled : state[0];
-}
-
-ifreq request_for(const std::string& name) {
-  ifreq request{};
-  name.copy(request.ifr_name, IFNAMSIZ - 1);
-  return request;
+// A bridge with no address of its own takes the lowest of its ports', and its guests would go on sending to the old one
+// if that changed. So the taps of one bridge all have the same. Another machine's differ, for the sake of send_again().
+Mac address_of_taps_on(const std::string& bridge) {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  std::error_code unknown;
+  const std::string place = boot + std::filesystem::read_symlink("/proc/thread-self/ns/net", unknown).native() + bridge;
+  const uint64_t bits = XXH3_64bits(place.data(), place.size());
+  Mac address{kHighestOctet};
+  std::memcpy(&address[1], &bits, address.size() - 1);
+  return address;
 }
 
 bool is_at(const Mac& address, const std::string& frame, size_t offset) {
@@ -92,57 +69,93 @@ std::vector<uint8_t> announcement_of(const Mac& guest) {
 Nic::Nic(const std::string& bridge, const Mac& guest)
     : bridge_(bridge),
       guest_(guest),
-      tap_(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC)),
-      bridge_index_(static_cast<int>(::if_nametoindex(bridge.c_str()))) {
-  if (bridge_index_ == 0) throw std::runtime_error("there is no bridge " + bridge + " on this host; create it");
-  ifreq tap = request_for("baton%d");
-  tap.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
-  if (!tap_ || ::ioctl(tap_.get(), TUNSETIFF, &tap) != 0) {
-    throw_system_error("cannot create a tap, which takes /dev/net/tun and CAP_NET_ADMIN");
-  }
-  tap_index_ = static_cast<int>(::if_nametoindex(tap.ifr_name));
+      tap_address_(address_of_taps_on(bridge)),
+      tap_index_(static_cast<int>(::if_nametoindex(tap_.name.c_str()))) {
   prepare_to_announce();
-
-  const Descriptor socket{::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
-  const auto control = [&](unsigned long call, ifreq& request) {
-    if (::ioctl(socket.get(), call, &request) != 0) throw_system_error("cannot put a tap on bridge " + bridge);
-  };
-  control(SIOCGIFHWADDR, tap);
-  tap.ifr_hwaddr.sa_data[0] = static_cast<char>(kHighestOctet);
-  std::memcpy(tap_address_.data(), tap.ifr_hwaddr.sa_data, tap_address_.size());
+  ifreq tap = request_for(tap_.name);
+  tap.ifr_hwaddr.sa_family = ARPHRD_ETHER;
+  std::memcpy(tap.ifr_hwaddr.sa_data, tap_address_.data(), tap_address_.size());
   control(SIOCSIFHWADDR, tap);
-  // It takes the lowest MTU of its ports too.
-  ifreq master = request_for(bridge);
-  control(SIOCGIFMTU, master);
-  tap.ifr_mtu = master.ifr_mtu;
-  control(SIOCSIFMTU, tap);
+  join_bridge();
+}
+
+void Nic::control(unsigned long call, ifreq& request) const {
+  if (!control_link(call, request)) throw_system_error("cannot put a tap on bridge " + bridge_);
+}
+
+void Nic::join_bridge() {
+  bridge_index_ = static_cast<int>(::if_nametoindex(bridge_.c_str()));
+  if (bridge_index_ == 0) throw std::runtime_error("there is no bridge " + bridge_ + " on this host; create it");
+  follow_mtu();
+  ifreq master = request_for(bridge_);
   master.ifr_ifindex = tap_index_;
   control(SIOCBRADDIF, master);
+  ifreq tap = request_for(tap_.name);
   control(SIOCGIFFLAGS, tap);
   tap.ifr_flags |= IFF_UP;
   control(SIOCSIFFLAGS, tap);
+  enabled_at_ = Time::clock::now();
 }
 
-bool Nic::forwards() const {
-  const uint8_t state = state_of_port(tap_index_).value_or(kPortForwarding);
-  if (state == kPortDisabled && Time::clock::now() > made_at_ + kLongestDisabled) {
-    throw std::runtime_error("bridge " + bridge_ + " is down, or has lost the guest's tap; bring it up");
+// A bridge takes the lowest MTU of its ports, so the tap's never falls: a new bridge may not have its uplink yet.
+void Nic::follow_mtu() {
+  const uint32_t mtu = mtu_of(bridge_).value_or(0);
+  if (mtu <= tap_mtu_) return;
+  ifreq tap = request_for(tap_.name);
+  tap.ifr_mtu = static_cast<int>(mtu);
+  control(SIOCSIFMTU, tap);
+  tap_mtu_ = mtu;
+}
+
+bool Nic::forwards() {
+  const std::optional<Port> port = port_at(tap_index_);
+  if (!port) return true;
+  if (port->master == 0) {
+    join_bridge();
+    return false;
   }
-  return state == kPortForwarding;
+  if (port->master != bridge_index_) {
+    bridge_index_ = static_cast<int>(::if_nametoindex(bridge_.c_str()));
+    if (port->master != bridge_index_) {
+      throw std::runtime_error("tap " + tap_.name + " has been taken off bridge " + bridge_ + "; put it back");
+    }
+  }
+  if (port->state != kPortDisabled) enabled_at_ = Time::clock::now();
+  if (Time::clock::now() > enabled_at_ + kLongestDisabled) {
+    throw std::runtime_error("bridge " + bridge_ + " or its tap " + tap_.name + " is down; bring it up");
+  }
+  return port->state == kPortForwarding;
+}
+
+void Nic::look_after() {
+  if (Time::clock::now() < look_at_) return;
+  look_at_ = Time::clock::now() + kLookEvery;
+  try {
+    forwards();
+    follow_mtu();
+    trouble_.clear();
+  } catch (const std::exception& error) {
+    if (std::exchange(trouble_, error.what()).empty()) log::warning("nic_has_no_network", {{"detail", trouble_}});
+  }
+}
+
+void Nic::add_levels_to(Levels& levels) const {
+  if (const std::optional<uint32_t> mtu = mtu_of(bridge_)) levels[mtu_level(bridge_)] = *mtu;
+  levels[kUdpSegmentation] = tap_.udp_segmentation;
 }
 
 void Nic::prepare_to_announce() {
-  ::ioctl(tap_.get(), TUNGETVNETHDRSZ, &header_size_);
+  ::ioctl(tap(), TUNGETVNETHDRSZ, &header_size_);
 }
 
 void Nic::announce() const {
   // These are broadcasts that the guest has had already, on the source.
   std::array<char, 64> stale{};
-  for (int count = 0; count<kMostFramesAtOnce&& ::read(tap_.get(), stale.data(), stale.size())> 0;) ++count;
+  for (int count = 0; count<kMostFramesAtOnce&& ::read(tap(), stale.data(), stale.size())> 0;) ++count;
 
   std::vector<uint8_t> frame = announcement_of(guest_);
   frame.insert(frame.begin(), header_size_, 0);
-  std::ignore = ::write(tap_.get(), frame.data(), frame.size());
+  std::ignore = ::write(tap(), frame.data(), frame.size());
 }
 
 void Nic::open_recorder() {

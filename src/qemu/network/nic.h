@@ -10,6 +10,7 @@
 
 #include "base/descriptor.h"
 #include "hypervisor/ipc/poller.h"
+#include "qemu/network/links.h"
 #include "qemu/settings/settings.h"
 
 namespace baton::qemu {
@@ -19,11 +20,17 @@ class Nic {
   // Throws if there is no such bridge, or the process lacks CAP_NET_ADMIN.
   Nic(const std::string& bridge, const Mac& guest);
 
-  int tap() const { return tap_.get(); }
+  int tap() const { return tap_.file.get(); }
+  void add_levels_to(Levels& levels) const;
 
   // Whether the bridge passes the tap's frames. A new port does so after a moment, or with spanning tree after half a
-  // minute. Throws if it is not going to.
-  bool forwards() const;
+  // minute. A tap that has lost its bridge is put back. Throws if it is not going to forward.
+  bool forwards();
+  // Keeps a running guest on its bridge. This can wait for the kernel's lock on all network devices.
+  void look_after();
+  Time next_look() const { return look_at_; }
+  // Why the guest had no network at the last look. Empty if it had.
+  const std::string& trouble() const { return trouble_; }
   // On a destination, once QEMU has loaded the guest and set the tap up for it. This waits for the kernel's lock on all
   // network devices, so it must come before the grant, while the watchdog still covers the pause.
   void prepare_to_announce();
@@ -42,17 +49,24 @@ class Nic {
   void on_wake(const hypervisor::Poller& poller);
 
  private:
+  void control(unsigned long call, ifreq& request) const;
+  void join_bridge();
+  void follow_mtu();
   void take_frames();
   void send_again(std::string& frame) const;
 
   const std::string bridge_;
-  const Time made_at_ = Time::clock::now();
   const Mac guest_;
-  Descriptor tap_;
-  Mac tap_address_{};
-  int tap_index_ = 0;
+  Tap tap_;
+  const Mac tap_address_;
+  const int tap_index_;
+  uint32_t tap_mtu_ = 0;
   int bridge_index_ = 0;
   int header_size_ = 0;
+  // When its port was last seen to be enabled, or was made.
+  Time enabled_at_{};
+  Time look_at_{};
+  std::string trouble_;
 
   Descriptor recorder_;
   bool recording_ = false;

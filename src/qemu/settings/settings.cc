@@ -78,6 +78,10 @@ std::string problem_with_nics(const v1::QemuSettings& settings) {
 
 }  // namespace
 
+std::string hardware_feature(uint32_t version) {
+  return fmt::format("hardware:{}", version);
+}
+
 uint32_t vcpus_of(const v1::QemuSettings& settings) {
   return std::max(settings.vcpus(), 1U);
 }
@@ -115,6 +119,7 @@ std::set<std::string> features_needed_by(const v1::VmSpec& spec) {
   if (!hypervisor::is_real_guest(spec)) return {};
   std::set<std::string> features{"machine:" + machine_type_of(spec.qemu()), "cpu:" + cpu_model_of(spec.qemu())};
   for (const v1::QemuNic& nic : spec.qemu().nics()) features.insert("bridge:" + nic.bridge());
+  if (spec.qemu().hardware_version() > 0) features.insert(hardware_feature(spec.qemu().hardware_version()));
   return features;
 }
 

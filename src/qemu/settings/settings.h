@@ -22,6 +22,10 @@ inline constexpr const char* kImageFolder = "images";
 inline constexpr const char* kKvm = "accelerator:kvm";
 inline constexpr const char* kEmulation = "accelerator:emulation";
 
+// The newest v1.QemuSettings.hardware_version. A host has a feature for each but 0.
+inline constexpr uint32_t kHardwareVersion = 1;
+std::string hardware_feature(uint32_t version);
+
 using Mac = std::array<uint8_t, 6>;
 
 uint32_t vcpus_of(const v1::QemuSettings& settings);

@@ -23,7 +23,7 @@ void RealGuests::add_to(CLI::App& app) {
 }
 
 void RealGuests::offer(const std::filesystem::path& storage_dir, v1::HostSpec& spec,
-                       hypervisor::ProcessOptions& options) const try {
+                       hypervisor::ProcessOptions& options) try {
   if (accelerator.empty()) return;
   using enum qemu::Accelerator;
   qemu::Abilities abilities = qemu::probe(accelerator == "kvm" ? kKvm : accelerator == "auto" ? kBest : kEmulation);
@@ -32,6 +32,8 @@ void RealGuests::offer(const std::filesystem::path& storage_dir, v1::HostSpec& s
 
   spec.add_backends(hypervisor::kQemuBackend);
   spec.mutable_features()->Assign(abilities.features.begin(), abilities.features.end());
+  levels = NetworkLevels{bridges};
+  for (const auto& [name, level] : levels.read()) (*spec.mutable_levels())[name] = level;
   options.programs[hypervisor::kQemuBackend] =
       options.programs.at(hypervisor::kSimulatedBackend).parent_path() / "baton-qemu";
   options.state_left_out = qemu::images_of_old_process;
