@@ -12,6 +12,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [known-failures](known-failures.md): how each failure that was known at 0.2.0 stands
 - [what-ends-a-guests-process](what-ends-a-guests-process.md), [what-orders-a-vms-end](what-orders-a-vms-end.md), [what-cuts-power](what-cuts-power.md) and
   [what-opens-a-disk](what-opens-a-disk.md): every such place, and why its evidence cannot be stale
+- [what-a-guest-needs-of-its-network](what-a-guest-needs-of-its-network.md): MTUs and offloads as levels that placement compares, and taps that stay on their bridge
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
 - [what-was-taken-from-the-refused-work](what-was-taken-from-the-refused-work.md): fixes without the features that they came with
 

@@ -8,7 +8,7 @@ baton_test(control_test
           fleet_limit_test.cc policy_test.cc short_room_test.cc
           selection_test.cc status_test.cc voters_test.cc
           overload_test.cc undecidable_test.cc work_test.cc
-          placement/host_failures_test.cc placement/packing_test.cc placement/resources_test.cc
+          placement/host_failures_test.cc placement/levels_test.cc placement/packing_test.cc placement/resources_test.cc
           placement/group_repair_test.cc placement/promised_room_test.cc placement/stalled_starts_test.cc
   USES baton_behaviour_checks baton_control baton_memory_store)
 # work_test.cc counts the steps from one element of a std::map or std::set to the next.

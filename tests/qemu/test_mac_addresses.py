@@ -40,3 +40,8 @@ def test_only_one_of_several_guests_that_are_created_at_once_gets_it(cluster):
 
     with ThreadPoolExecutor() as pool:
         assert sorted(pool.map(attempt, range(3))) == [0, 4, 4]
+
+
+def test_one_guest_cannot_have_an_address_twice(cluster):
+    refusal = create(cluster, "web", f"br0,mac={MAC}", "--nic", f"br0,mac={MAC.upper()}", status=None)
+    assert refusal.returncode != 0 and f"two NICs have the MAC address {MAC} on br0" in refusal.stderr
