@@ -45,10 +45,11 @@ TEST_F(LevelsTest, ARefusalNamesOnlyWhatNoHostHasAndEndsOnceOneHasIt) {
   add_qemu_host("a", {{"mtu:br0", 9000}});
   add_qemu_host("b", {{"mtu:br0", 1500}});
   add_guest("a");
-  EXPECT_THAT(refusal_to_move_to(""), HasSubstr("offers backend qemu and an MTU of 9000 on bridge br0"));
+  EXPECT_THAT(migration(migrate("vm")).failure().detail(),
+              HasSubstr("offers backend qemu and an MTU of 9000 on bridge br0"));
   host("b").send(parse<cluster::HostMessage>("heartbeat { levels { key: 'mtu:br0' value: 9000 } }"));
   wait(100ms);
-  EXPECT_EQ(refusal_to_move_to(""), "");
+  EXPECT_EQ(refusal_to_move_to("b"), "");
 }
 
 TEST_F(LevelsTest, AGuestWithNoNicDependsOnNone) {
