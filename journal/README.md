@@ -12,6 +12,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [known-failures](known-failures.md): how each failure that was known at 0.2.0 stands
 - [what-ends-a-guests-process](what-ends-a-guests-process.md), [what-orders-a-vms-end](what-orders-a-vms-end.md), [what-cuts-power](what-cuts-power.md) and
   [what-opens-a-disk](what-opens-a-disk.md): every such place, and why its evidence cannot be stale
+- [what-a-guest-needs-of-its-network](what-a-guest-needs-of-its-network.md): MTUs and offloads as levels that placement compares, and taps that stay on their bridge
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
 - [what-was-taken-from-the-refused-work](what-was-taken-from-the-refused-work.md): fixes without the features that they came with
 
@@ -53,6 +54,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [backends](backends.md): typed settings against opaque ones, the test hook, and the journal
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
 - [against-virsh](against-virsh.md): real guests against their targets and `virsh migrate`, and where a blackout goes
+- [comparing-memory-under-kvm](comparing-memory-under-kvm.md): hashing before KVM writes to an arriving guest, and naming the pages that differ
 - [qemu-process](qemu-process.md): real guests: carrying QEMU's stream, undoing a pause, keeping a disk whole, and what is left to do
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
@@ -68,6 +70,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [store-client](store-client.md) and [rebuilding-store-members](rebuilding-store-members.md): living with etcd 3.4
 - [a-checksum-on-every-value](a-checksum-on-every-value.md), [the-supervisor-does-all-upkeep](the-supervisor-does-all-upkeep.md) and
   [revocations-on-the-controllers-disk](revocations-on-the-controllers-disk.md): three rules in place of guesses about the store
+- [guarding-a-members-database](guarding-a-members-database.md): the kernel ends an etcd that is sent a database, against keeping that in memory
 - [restoring-the-store](restoring-the-store.md): generations and a majority of the hosts, against a census of them all
 
 **Finding out**
