@@ -9,7 +9,7 @@ baton_library(baton_cli
 
 baton_program(baton
   SOURCES main.cc
-          commands/bandwidth_commands.cc commands/cluster_commands.cc commands/completion_command.cc commands/context.cc
+          commands/bandwidth_commands.cc certificate_names.cc commands/cluster_commands.cc commands/completion_command.cc commands/context.cc
           commands/cordon_commands.cc commands/drain_commands.cc commands/flags.cc commands/guest_commands.cc
           commands/host_commands.cc commands/migration_commands.cc commands/reboot_check.cc commands/record_commands.cc
           commands/label_command.cc commands/revocation_commands.cc commands/storage_commands.cc commands/vm_commands.cc

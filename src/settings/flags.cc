@@ -3,10 +3,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
 #include <charconv>
+#include <optional>
 #include <set>
 
 #include "base/address.h"
@@ -79,27 +81,66 @@ size_t length_of_value(absl::string_view rest) {
   return rest.size();
 }
 
-std::vector<std::pair<std::string, std::string>> split_labels(const std::string& flag, const std::string& text) {
-  const auto refuse = [&] { throw CLI::ValidationError(flag, "'" + absl::CHexEscape(text) + "' is not KEY=VALUE"); };
-  std::vector<std::pair<std::string, std::string>> labels;
+// Takes what a pair of quotes encloses off the front of `rest`. Nothing if it does not begin with a quote.
+std::optional<absl::string_view> take_quoted(absl::string_view& rest) {
+  for (const char* curly : {"\u201c", "\u201d", "\u2018", "\u2019", "\u201e"}) {
+    if (absl::StartsWith(rest, curly)) throw std::invalid_argument("has curly quotes; use straight ones, or none");
+  }
+  if (rest.empty() || (rest.front() != '"' && rest.front() != '\'')) return std::nullopt;
+  const size_t end = rest.find(rest.front(), 1);
+  if (end == absl::string_view::npos) throw std::invalid_argument("has a quote that is not closed");
+  const absl::string_view quoted = rest.substr(1, end - 1);
+  rest.remove_prefix(end + 1);
+  return quoted;
+}
+
+using Label = std::pair<std::string, std::string>;
+
+// Quotes may enclose its key, its value, or all of it.
+Label take_label(absl::string_view& rest) {
+  std::optional<absl::string_view> key = take_quoted(rest);
+  if (const size_t equals = key ? key->find('=') : absl::string_view::npos; equals != absl::string_view::npos) {
+    return {std::string(without_separators(key->substr(0, equals))),
+            std::string(without_separators(key->substr(equals + 1)))};
+  }
+  const size_t equals = rest.find('=');
+  const absl::string_view before = without_separators(rest.substr(0, equals));
+  if (equals == absl::string_view::npos || (key && !before.empty())) throw std::invalid_argument("is not KEY=VALUE");
+  rest.remove_prefix(equals + 1);
+  absl::string_view after = absl::StripLeadingAsciiWhitespace(rest);
+  std::optional<absl::string_view> value = take_quoted(after);
+  if (value) {
+    rest = after;
+  } else {
+    const size_t length = length_of_value(rest);
+    value = without_separators(rest.substr(0, length));
+    rest.remove_prefix(length);
+  }
+  return {std::string(key.value_or(before)), std::string(*value)};
+}
+
+void add_labels_of_line(absl::string_view line, std::vector<Label>& labels) {
+  for (line = without_separators(line); !line.empty() && line.front() != '#'; line = without_separators(line)) {
+    const std::string& key = labels.emplace_back(take_label(line)).first;
+    if (key.empty() || key.find(',') != std::string::npos) throw std::invalid_argument("is not KEY=VALUE");
+  }
+}
+
+std::vector<Label> split_labels(const std::string& flag, const std::string& text) {
+  std::vector<Label> labels;
   for (const absl::string_view line : absl::StrSplit(without_byte_order_mark(text), '\n')) {
     if (has_lone_hash(line)) {
       throw CLI::ValidationError(flag, "the '#' in '" + absl::CHexEscape(line) +
                                            "' could begin a comment or be part of a value; give a comment its own "
                                            "line, and write a value like 'hall #2'");
     }
-    absl::string_view rest = without_separators(line);
-    while (!rest.empty() && rest.front() != '#') {
-      const size_t equals = rest.find('=');
-      const absl::string_view key = without_separators(rest.substr(0, equals));
-      if (equals == absl::string_view::npos || key.empty() || key.find(',') != absl::string_view::npos) refuse();
-      rest.remove_prefix(equals + 1);
-      const size_t length = length_of_value(rest);
-      labels.emplace_back(key, without_separators(rest.substr(0, length)));
-      rest = without_separators(rest.substr(length));
+    try {
+      add_labels_of_line(line, labels);
+    } catch (const std::invalid_argument& error) {
+      throw CLI::ValidationError(flag, "'" + absl::CHexEscape(line) + "' " + error.what());
     }
   }
-  if (labels.empty()) refuse();
+  if (labels.empty()) throw CLI::ValidationError(flag, "'" + absl::CHexEscape(text) + "' is not KEY=VALUE");
   return labels;
 }
 

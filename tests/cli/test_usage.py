@@ -90,6 +90,29 @@ def test_certs_reads_names_from_standard_input_and_keeps_keys_private(tmp_path):
     assert stat.S_IMODE((tmp_path / "host-b/tls.key").stat().st_mode) == 0o600
 
 
+@pytest.mark.parametrize(
+    "saved, cause",
+    [
+        ("# ours\n10.0.0.1\ta a.example.org\n10.0.0.2\tb\n", "line 2, '10.0.0.1\\ta a.example.org', has several words"),
+        ("10.0.0.1 a\n", "10.0.0.1 is an address among names"),
+        ("name,rack\r\na,r1\r\n", "line 1, 'name,rack', has several words"),
+        ("\ufeffHostname\r\na\r\n", "looks like a heading"),
+        ("a\0\n\0", "not UTF-8"),
+    ],
+)
+def test_certs_refuses_a_table_or_a_hosts_file_and_issues_nothing(tmp_path, saved, cause):
+    certs = ("certs", "--dir", tmp_path, "--role", "host")
+    assert cause in baton(*certs, input=saved, status=2).stderr
+    assert "\0" in saved or cause in baton(*certs, saved, status=2).stderr
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("saved", ["a b", "a, b\n", "a,\r\n\r\nb,\r\n"])
+def test_certs_takes_one_line_of_names_or_one_column(tmp_path, saved):
+    baton("certs", "--dir", tmp_path, "--role", "host", input=saved)
+    assert sorted(path.name for path in tmp_path.glob("host-*")) == ["host-a", "host-b"]
+
+
 def test_certs_refuses_a_name_that_would_leave_its_directory(tmp_path):
     baton("certs", "--dir", tmp_path, "--role", "host", "a", "../../b", status=2)
     assert not list(tmp_path.iterdir())

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/ids.h"
+#include "cli/certificate_names.h"
 #include "cli/commands/commands.h"
 #include "cli/output/table.h"
 #include "qemu/machine/probe.h"
@@ -125,15 +126,9 @@ void warn_if_cut_short(const std::filesystem::path& issued, std::chrono::days as
 }
 
 void certs(const Context& context, const CertsArguments& arguments) {
-  std::string list = absl::StrJoin(arguments.names, "\n");
-  if (arguments.names.empty() || list == "-") list.assign(std::istreambuf_iterator<char>(std::cin), {});
-  const std::vector<std::string> names = settings::split_list(list);
-  if (names.empty()) throw Error(Exit::kBadInput, "no names were given, as arguments or on standard input");
-  for (const std::string& name : names) {
-    if (const std::string problem = settings::problem_with_name(name); !problem.empty()) {
-      throw Error(Exit::kBadInput, problem);
-    }
-  }
+  std::vector<std::string> lists = arguments.names;
+  if (lists.empty() || lists == std::vector<std::string>{"-"}) lists = {{std::istreambuf_iterator<char>(std::cin), {}}};
+  const std::vector<std::string> names = certificate_names(lists);
   const security::Role role = security::parse_role(arguments.role).value();
   security::issue_certificates(arguments.dir, role, names, std::chrono::days{arguments.days});
   std::vector<std::string> issued(names.size());
@@ -157,7 +152,8 @@ void add_certs(CLI::App& app, Context& context) {
   command.add_option("--days", arguments.days, "How long it is valid")
       ->capture_default_str()
       ->check(CLI::Range(1, 3650));
-  command.add_option("NAME", arguments.names, "Without any, they are read from standard input")->type_name("");
+  command.add_option("NAME", arguments.names, "Without any, they are read from standard input, one a line")
+      ->type_name("");
 }
 
 struct WebArguments {

@@ -43,7 +43,7 @@ void add_vm_set_command(CLI::App& vm, Context& context);
 // vm write and vm read.
 void add_guest_commands(CLI::App& vm, Context& context);
 // Throws unless that is the cluster that the command is meant for.
-LocalCluster open_local_cluster(Context& context);
+LocalCluster open_local_cluster(Context& context, const std::string& vm);
 // vm console, stop and start.
 void add_real_guest_commands(CLI::App& vm, Context& context);
 // migrate and migration.

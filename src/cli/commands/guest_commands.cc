@@ -24,7 +24,7 @@ struct SlotArguments {
 std::string ask(Context& context, const SlotArguments& arguments, const std::string& request) {
   const Duration patience = context.flags.timeout;
   if (!arguments.run_dir.empty()) return ask_guest(arguments.run_dir + "/" + arguments.vm, request, patience);
-  const LocalCluster cluster = open_local_cluster(context);
+  const LocalCluster cluster = open_local_cluster(context, arguments.vm);
   const Time give_up = std::chrono::steady_clock::now() + patience;
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
     const v1::Vm vm = context.client().get(&Stub::GetVm, arguments.vm);
@@ -75,14 +75,17 @@ void add_read(CLI::App& vm, Context& context) {
 
 }  // namespace
 
-LocalCluster open_local_cluster(Context& context) {
-  LocalCluster cluster = LocalCluster::open(context.flags.dir);
-  // Another cluster may have a host and a VM of the same names as this machine's.
-  if (!context.flags.controllers.empty() && context.client().get(&Stub::GetCluster, "").id() != cluster.id()) {
-    throw Error(Exit::kBadInput,
-                "--controllers names another cluster than this machine's; on the VM's host, give --run-dir");
+LocalCluster open_local_cluster(Context& context, const std::string& vm) {
+  if (context.flags.controllers.empty()) return LocalCluster::open(context.flags.dir);
+  if (LocalCluster::exists(context.flags.dir)) {
+    LocalCluster cluster = LocalCluster::open(context.flags.dir);
+    // Another cluster may have a host and a VM of the same names as this machine's.
+    if (context.client().get(&Stub::GetCluster, "").id() == cluster.id()) return cluster;
   }
-  return cluster;
+  throw Error(Exit::kBadInput,
+              fmt::format("{0} is on host {1}, and this command reaches it only from there. Repeat it on {1} as root, "
+                          "with that agent's --run-dir, which the package sets to /run/baton-host",
+                          vm, context.client().get(&Stub::GetVm, vm).host()));
 }
 
 void add_guest_commands(CLI::App& vm, Context& context) {

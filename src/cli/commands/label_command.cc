@@ -18,10 +18,6 @@ void add_host_label_command(CLI::App& host, Context& context) {
   const auto set = [&request](const std::string& key, const std::string& value) {
     if (settings::split_list(key).size() != 1)
       throw CLI::ValidationError("--set", "the key '" + key + "' has a space, so --remove would take it for two");
-    for (const std::string& text : {key, value}) {
-      if (text.starts_with('"') || text.starts_with('\''))
-        throw CLI::ValidationError("--set", "the quotes in " + text + " would be part of the label; leave them out");
-    }
     (*request.mutable_set())[key] = value;
   };
   const auto remove = [&request](const std::string& key) { request.add_remove(key); };

@@ -239,7 +239,7 @@ void Sessions::admit(Session& session, bool may_register) {
   const cluster::Hello& hello = session.hello;
   const Host* host = context_.fleet.host(hello.spec().name());
   if (host && is_cut_pending(*host, context_)) {
-    refuse(hello, *host, "a cut of its power may yet take effect. It is let in within two minutes");
+    refuse(session, *host, "a cut of its power may yet take effect. It is let in within two minutes");
     return close(session);
   }
   const auto& instances = (host ? host->record : cluster::HostRecord::default_instance()).instances();
@@ -275,15 +275,15 @@ bool Sessions::may_replace(Session& session, const Host& host) {
   const bool contradicted = attached(host.name) && hello.machine().boot_id() != record.machine().boot_id();
   if (proven && !contradicted) return true;
   if (proven) {
-    refuse(hello, host, "the host's agent is still connected. Give a clone a name and a certificate of its own");
+    refuse(session, host, "the host's agent is still connected. Give a clone a name and a certificate of its own");
   } else if (answered && old_fence) {
-    refuse(hello, host,
+    refuse(session, host,
            "the host's fence is from before the store was restored, and another machine may have had the name since. "
            "If every other machine of this name is powered off, fence the host again");
   } else if (answered) {
     refuse(hello, host, hello.answer().obstacle());
   } else if (!hello.has_machine()) {
-    refuse(hello, host, "it cannot tell whether VMs of the last run are left. If that run is powered off, fence it");
+    refuse(session, host, "it cannot tell whether VMs of the last run are left. If that run is powered off, fence it");
     close(session);
     return false;
   }
@@ -309,6 +309,13 @@ bool Sessions::may_replace(Session& session, const Host& host) {
 bool Sessions::is_name_free(const Host& host) const {
   return host.record.fenced() && host.accounted_for &&
          (!context_.awaits_majority() || host.record.fenced_in() == context_.store.position().timeline());
+}
+
+void Sessions::refuse(const Session& session, const Host& host, std::string_view why) {
+  cluster::ControllerMessage message;
+  message.set_refused(std::string(why));
+  context_.network.send(session.id, std::move(message));
+  refuse(session.hello, host, why);
 }
 
 void Sessions::refuse(const cluster::Hello& hello, const Host& host, std::string_view why) {

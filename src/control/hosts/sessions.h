@@ -141,6 +141,8 @@ class Sessions : public Fleet::Listener {
   void answer_fence_question(Session& session, const cluster::HostRun& run);
   void relay_write(Session& session, const cluster::HostMessage& message);
   // Whether the host's fence lets any machine have its name.
+  // Tells the agent too, for a reason that it does not know by itself.
+  void refuse(const Session& session, const Host& host, std::string_view why);
   bool is_name_free(const Host& host) const;
   void welcome(Session& session, const Host& host);
   HostWrites::Done relay_to(Session& session);

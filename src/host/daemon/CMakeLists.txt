@@ -10,4 +10,4 @@ baton_library(baton_host_daemon
 
 baton_program(baton-host SOURCES grpc_threads.cc linux_machine.cc main.cc
   USES baton_beat_keeper baton_folder_storage baton_host_daemon baton_kernel_features baton_process_hypervisor
-       baton_service)
+       baton_request_checks baton_service)

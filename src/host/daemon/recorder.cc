@@ -10,6 +10,10 @@
 namespace baton::host {
 namespace {
 
+// An agent that is not let in calls again several times a second.
+constexpr Duration kRepeatEvery = 1min;
+constexpr size_t kMostReasons = 32;
+
 std::string label_of(const Observer::Subject& subject) {
   return attempt_label(subject.vm, subject.attempt);
 }
@@ -88,11 +92,19 @@ void Recorder::on_note(const Subject& subject, std::string_view event, std::stri
     history_.record(Time::clock::now(), "claim_refused",
                     {{"vm", subject.vm.value}, {"host", host_.value}, {"detail", detail}});
   }
-  const bool needs_operator = event == "agent_refused" || event == "livelock_likely" || event == "storage_unusable" ||
-                              event == "message_refused" || event.starts_with("claim_");
+  const bool is_refusal = event == "message_refused" || event == "call_failed";
+  const bool needs_operator = is_refusal || event == "agent_refused" || event == "livelock_likely" ||
+                              event == "storage_unusable" || event.starts_with("claim_");
   const log::Level level = needs_operator ? log::Level::kWarning : log::Level::kInfo;
-  log_about(subject, level, event, {{"detail", detail}});
+  if (event == "attached") logged_at_.clear();
+  if (!is_refusal || !is_repeat(detail)) log_about(subject, level, event, {{"detail", detail}});
   metrics_.on_note(subject, event, detail);
+}
+
+bool Recorder::is_repeat(std::string_view detail) {
+  const Time now = Time::clock::now();
+  std::erase_if(logged_at_, [now](const auto& entry) { return entry.second < now - kRepeatEvery; });
+  return logged_at_.size() == kMostReasons || !logged_at_.emplace(detail, now).second;
 }
 
 void Recorder::on_superseded() {

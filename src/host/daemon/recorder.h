@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "base/history.h"
 #include "host/daemon/test_points.h"
@@ -39,11 +40,15 @@ class Recorder final : public Observer {
   }
 
  private:
+  bool is_repeat(std::string_view detail);
+
   const HostName host_;
   const History history_;
   const TestPoints test_points_;
   Observer& metrics_;
   const Handlers handlers_;
+  // When each of the latest refusals and failed calls was logged.
+  std::map<std::string, Time> logged_at_;
 };
 
 }  // namespace baton::host

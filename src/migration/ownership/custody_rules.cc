@@ -128,7 +128,10 @@ Custody::Wish Custody::report_failed_start() const {
 Custody::Wish Custody::report_start() const {
   if (!owns() || standing_.gave_up_to() != 0) return std::nullopt;
   if (standing_.suspended()) return record().running_run() == 0 ? std::nullopt : Wish{change(Change::STOPPED, 0)};
-  if (host_.run.is(record().running_run())) return std::nullopt;
+  // An adoption records that the process runs, but not how it began.
+  const bool has_more_to_say =
+      record().started_epoch() == record().epoch() && record().started_from().empty() && !standing_.from().empty();
+  if (host_.run.is(record().running_run()) && !has_more_to_say) return std::nullopt;
   return change(Change::STARTED, 0);
 }
 

@@ -164,7 +164,8 @@ bool recover(VmRecord& record, const HostName& host, RunNumber run, const Change
 
 bool started(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
   if (!host.is(record.owner()) || record.epoch() != change.epoch() || record.epoch_run() == 0) return false;
-  if (run.is(record.running_run())) return false;
+  const bool says_more = record.started_from().empty() && !change.started_from().empty();
+  if (run.is(record.running_run()) && !says_more) return false;
   note_running(record, run, change);
   // This outlasts a report that the VM has stopped.
   if (host.is(record.adopted().host())) record.mutable_adopted()->set_run(record.running_run());

@@ -53,6 +53,23 @@ TEST(HostFlags, ReadListsAsPeopleWriteThem) {
   expect_refusal("--insecure --label pool=a --label pool=b", "one value for 'pool'");
 }
 
+TEST(HostFlags, LeaveTheQuotesAroundALabelOut) {
+  using ::testing::Pair;
+  using ::testing::UnorderedElementsAre;
+  for (const std::string list : {R"(pool="batch",room="hall 2")", "pool = 'batch'\r\nroom = 'hall 2'\r\n",
+                                 R"("pool"="batch" "room" = hall 2)", R"("pool=batch","room=hall 2")"}) {
+    EXPECT_THAT(parse("--insecure --label `" + list + "`").agent.spec.labels(),
+                UnorderedElementsAre(Pair("pool", "batch"), Pair("room", "hall 2")))
+        << list;
+  }
+  EXPECT_THAT(parse(R"(--insecure --label `note="a=1, b=2" empty="" owner=o'brien rail=19"`)").agent.spec.labels(),
+              UnorderedElementsAre(Pair("note", "a=1, b=2"), Pair("empty", ""), Pair("owner", "o'brien"),
+                                   Pair("rail", "19\"")));
+  expect_refusal(R"(--insecure --label `pool="batch`)", "a quote that is not closed");
+  expect_refusal("--insecure --label pool=\u201cbatch\u201d", "curly quotes");
+  expect_refusal(R"(--insecure --label `pool="bat"ch`)", "is not KEY=VALUE");
+}
+
 TEST(HostFlags, TakeUnitsAndAConfigurationFile) {
   const testing::Scratch scratch;
   std::ofstream{scratch.path() / "host.toml"}

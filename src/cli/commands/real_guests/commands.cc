@@ -75,7 +75,7 @@ struct ConsoleArguments {
 // Until the guest stops, or leaves this machine.
 void follow_console(Context& context, const std::string& name) {
   constexpr Duration kLookAgainAfter = 20ms;
-  const LocalCluster cluster = open_local_cluster(context);
+  const LocalCluster cluster = open_local_cluster(context, name);
   Terminal terminal;
   bool was_connected = false;
   for (Time give_up = Time::clock::now() + context.flags.timeout;; std::this_thread::sleep_for(kLookAgainAfter)) {
