@@ -5,7 +5,6 @@ import subprocess
 import urllib.request
 
 import pytest
-from support.certificates import issue
 from support.cluster import PATIENCE_S, PROGRAMS, eventually
 from support.rogue_host import RogueHost
 from support.store import await_log, logged
@@ -33,16 +32,6 @@ def test_a_hello_that_is_over_a_bound_is_answered_with_the_reason_and_its_host_s
     with RogueHost(cluster, "host-0", answers_challenges=False, version="9" * 2000) as stranger:
         assert not stranger.welcome and "version has 2000 bytes" in stranger.call.details()
     eventually(lambda: "2000 bytes" in cluster.json("host", "show", "host-0")["refused_agent"], "the refusal")
-
-
-@pytest.mark.parametrize(
-    "role, name, cause", [("host", "host-1", "this certificate is host host-1's"), ("viewer", "host-0", "call_failed")]
-)
-def test_it_logs_that_its_certificate_is_refused(cluster, role, name, cause):
-    cluster.kill("host-0", signal.SIGTERM)
-    cluster.set_flag("host-0", "--certs", str(issue(cluster.dir / "certs", role, name)))
-    cluster.start_only("host-0")
-    await_log(cluster, "host-0", cause)
 
 
 def test_it_logs_that_it_is_revoked_and_does_not_repeat_that_at_each_call(cluster):

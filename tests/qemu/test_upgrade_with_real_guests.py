@@ -174,9 +174,12 @@ def test_what_a_release_that_is_too_old_to_run_has_stored_opens_whole(old, tmp_p
     for program in ("controller-0", *HOSTS, "store-0"):
         site.crash(program)
         install(site, program)
-    site.run("up")
+    site.start_only("store-0", "controller-0")
     if from_backup:
+        site.run("cluster", "show", "--timeout", "2m")
         restore(site, tmp_path / "backup")
+    site.start_only(*HOSTS)
+    if from_backup:
         for vm in listed:
             site.await_state("vm", vm, "MISSING")
             eventually(lambda vm=vm: site.run("vm", "recover", vm, status=None).returncode == 0, f"{vm}'s recovery")
