@@ -68,6 +68,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [a-checksum-on-every-value](a-checksum-on-every-value.md), [the-supervisor-does-all-upkeep](the-supervisor-does-all-upkeep.md) and
   [revocations-on-the-controllers-disk](revocations-on-the-controllers-disk.md): three rules in place of guesses about the store
 - [guarding-a-members-database](guarding-a-members-database.md): the kernel ends an etcd that is sent a database, against keeping that in memory
+- [etcd-3.5](etcd-3.5.md): what differs from 3.4, and a power cut halfway through the upgrade
 - [restoring-the-store](restoring-the-store.md): generations and a majority of the hosts, against a census of them all
 
 **Finding out**

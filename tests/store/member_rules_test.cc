@@ -53,6 +53,32 @@ TEST(MemberRules, TheOthersMayServeUnlessTooManyAreKnownToRunNoEtcd) {
   EXPECT_FALSE(others_may_serve({}, 0));
 }
 
+Report on_etcd(uint32_t release, Report report) {
+  report.set_etcd_release(release);
+  return report;
+}
+
+TEST(MemberRules, OfEqualLogsOneOnTheOlderEtcdFoundsUnlessAMemberNamesNone) {
+  const Report newer = on_etcd(5, waiting("a", 1, 1));
+  const Report older = on_etcd(4, waiting("b", 1, 1));
+  for (const uint32_t release : {0, 4, 5}) {
+    const Report third = on_etcd(release, waiting("c", 1, 1));
+    EXPECT_EQ(should_found(newer, {older, third}), release == 0);
+    EXPECT_EQ(should_found(older, {newer, third}), release != 0);
+    EXPECT_FALSE(should_found(third, {newer, older}));
+  }
+}
+
+TEST(MemberRules, TheBestLogOnAnEtcdThatMostCouldNotJoinIsNeitherUsedNorPassedOver) {
+  const Report best = on_etcd(5, waiting("a", 1, 2));
+  const Report second = on_etcd(4, waiting("b", 1, 1));
+  const Report third = on_etcd(4, waiting("c", 1, 1));
+  EXPECT_EQ(obstacle_to_founding(best, {second, third}), Obstacle::kEtcdTooNew);
+  EXPECT_EQ(obstacle_to_founding(second, {best, third}), Obstacle::kNotTheBest);
+  EXPECT_TRUE(should_found(best, {second, on_etcd(5, third)}));
+  EXPECT_TRUE(should_found(best, {}));
+}
+
 TEST(MemberRules, OfEqualLogsExactlyOneFounds) {
   EXPECT_TRUE(should_found(waiting("a", 1, 1), {waiting("b", 1, 1), waiting("c", 1, 1)}));
   EXPECT_FALSE(should_found(waiting("b", 1, 1), {waiting("a", 1, 1), waiting("c", 1, 1)}));

@@ -1,4 +1,4 @@
-"""baton-store reads etcd's files itself, and so runs no release but the one that it knows."""
+"""baton-store reads etcd's files itself, and so runs no release but those that it knows."""
 
 import subprocess
 
@@ -7,7 +7,7 @@ import pytest
 from support.cluster import PROGRAMS
 
 
-@pytest.mark.parametrize("version", ["3.3.25", "3.5.16", "3.40.0"])
+@pytest.mark.parametrize("version", ["3.3.25", "3.6.4", "3.40.0"])
 def test_another_release_is_refused_by_name_before_the_disk_is_touched(tmp_path, version):
     etcd = tmp_path / "etcd"
     etcd.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\necho 'Go OS/Arch: linux/amd64'\n")
@@ -24,5 +24,5 @@ def test_another_release_is_refused_by_name_before_the_disk_is_touched(tmp_path,
         etcd,
     ]
     done = subprocess.run([PROGRAMS / "baton-store", *flags], capture_output=True, text=True, timeout=60)
-    assert done.returncode == 1 and f"is etcd {version}, and baton-store needs 3.4" in done.stderr
+    assert done.returncode == 1 and f"is etcd {version}, and baton-store needs 3.4 or 3.5" in done.stderr
     assert not (tmp_path / "data").exists()

@@ -17,6 +17,8 @@ namespace baton::member {
 
 struct EtcdSettings {
   std::filesystem::path program = "/usr/bin/etcd";
+  // As in a Report.
+  uint32_t release = 0;
   // A store member's directory. Empty: no TLS.
   std::filesystem::path certificates;
   // A leader is replaced after one to two times this.

@@ -37,7 +37,8 @@ bool has_log(const Report& member) {
 
 bool outranks(const Report& one, const Report& other) {
   if (position_of(one) != position_of(other)) return position_of(one) > position_of(other);
-  return one.uncompared() != other.uncompared() ? other.uncompared() : one.name() < other.name();
+  return std::tuple{one.uncompared(), one.etcd_release(), one.name()} <
+         std::tuple{other.uncompared(), other.etcd_release(), other.name()};
 }
 
 // A disk with no log has nothing to lose, so it may become any cluster's.
@@ -164,7 +165,11 @@ std::pair<Report, Survey> as_counted(Report self, Survey others) {
   };
   const bool is_last_resort = is_allowed(self, others) && count_all(self, others, is_sound) == 0;
   const bool garbled_logs_vouch = no_disk_is_lost(self, others, any_damaged);
+  // All must rank the disks alike, and a member of 0.3.0 does so without releases.
+  const bool all_name_a_release =
+      count_all(self, others, [](const Report& each) { return each.etcd_release() == 0; }) == 0;
   const auto discount = [&](Report& member) {
+    if (!all_name_a_release) member.clear_etcd_release();
     if (any_damaged && member.uncompared() && !is_last_resort) member.set_damaged(true);
     if (member.only_log_is_damaged() && is_last_resort) member.set_damaged(false);
     if (member.log_is_garbled() && !garbled_logs_vouch) member.set_log_is_cut(true);
@@ -285,7 +290,9 @@ Obstacle obstacle_among(const Report& self, const Survey& others) {
   // Passing over a better log is like losing that disk, which is safe unless one of the others is old.
   // One that is only unfit can be copied to a disk that works. One that is damaged cannot, so its loss may be accepted.
   const auto is_needed = [&](const Report& each) { return knows_more(each, self) && !(allowed && each.damaged()); };
-  return any(is_needed) ? Obstacle::kBestLogUnusable : Obstacle::kNone;
+  if (any(is_needed)) return Obstacle::kBestLogUnusable;
+  const auto could_join = [&](const Report& each) { return each.etcd_release() >= self.etcd_release(); };
+  return 2 * count_all(self, others, could_join) > others.size() + 1 ? Obstacle::kNone : Obstacle::kEtcdTooNew;
 }
 
 }  // namespace

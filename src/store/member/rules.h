@@ -29,6 +29,8 @@ enum class Obstacle {
   kBestLogUnusable,
   // It is unfit or damaged, or another member has a better log.
   kNotTheBest,
+  // Alone, its etcd would raise the store to its own release for good, and too few of the others could join that.
+  kEtcdTooNew,
 };
 Obstacle obstacle_to_founding(const Report& self, const Survey& others);
 

@@ -66,6 +66,9 @@ const char* advice_on(Obstacle obstacle) {
       return "a member that is damaged or cannot run etcd has committed writes that no other disk has. "
              "Repair its disk, or copy its data directory to one that works. If its database is damaged, stop this "
              "member and run baton-store here once with --accept-data-loss";
+    case Obstacle::kEtcdTooNew:
+      return "this member has the best log, but most of the others run an older etcd, which could not join it. "
+             "Upgrade etcd on more members, and restart baton-store there";
     default:
       return nullptr;
   }
@@ -169,6 +172,7 @@ void Supervisor::begin_waiting() {
   Report report;
   report.set_name(members_.self.name);
   report.set_failures(failures_);
+  report.set_etcd_release(settings_.release);
   report.add_listed(members_.self.for_peers());
   for (const Address& other : members_.others) report.add_listed(other.for_peers());
   report.mutable_revoked()->Assign(revoked_.begin(), revoked_.end());
