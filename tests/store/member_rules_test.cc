@@ -530,12 +530,15 @@ TEST(MemberRules, ACopyMustHaveWhatTheBestLogEndsInWhoeverHadThatLog) {
   }
 }
 
-TEST(MemberRules, OnlyAMajorityThatServesCanDoWithoutAMember) {
-  EXPECT_TRUE(serves_without_it({kLed, kLed}));
-  EXPECT_TRUE(serves_without_it({kLed, kLed, kLed, std::nullopt}));
+TEST(MemberRules, AnIdentityIsKeptWhileAStoreThatServesNeedsIt) {
+  const Report led_joiner = report("joiner", Report::JOINING, true);
+  for (const Survey& others :
+       {Survey{kLed, kLed}, Survey{kLed, kLed, kLed, std::nullopt}, Survey{led_joiner, waiting("c")}}) {
+    EXPECT_TRUE(may_give_up_identity(others));
+  }
   for (const Survey& others : {Survey{kLed, std::nullopt}, Survey{kLed, kLeaderless}, Survey{kLed},
-                               Survey{kLed, report("joiner", Report::JOINING, true)}}) {
-    EXPECT_FALSE(serves_without_it(others));
+                               Survey{kLed, led_joiner}, Survey{kLeaderless, std::nullopt}}) {
+    EXPECT_FALSE(may_give_up_identity(others));
   }
 }
 

@@ -414,9 +414,10 @@ bool majority_serves(const Report& self, const Survey& others) {
   return 2 * count_all(self, others, serves) > others.size() + 1;
 }
 
-bool serves_without_it(const Survey& others) {
+bool may_give_up_identity(const Survey& others) {
   const auto serves = [](const auto& other) { return has_leader(other) && other->state() == Report::SERVING; };
-  return std::cmp_greater(2 * std::ranges::count_if(others, serves), others.size() + 1);
+  const size_t serving = std::ranges::count_if(others, serves);
+  return any_has_leader(others) && (serving == 0 || 2 * serving > others.size() + 1);
 }
 
 bool should_list_absent(const Report& self, const Survey& others) {

@@ -79,8 +79,9 @@ bool term_is_stored(const Report& founder, const Survey& others);
 
 // For a serving member. Until this holds, what a founder has committed may be on a minority of the disks.
 bool majority_serves(const Report& self, const Survey& others);
-// Whether the others are a quorum, so that this member could give up its identity and join them anew.
-bool serves_without_it(const Survey& others);
+// For a member that has restarted etcd with its identity, and is slow to serve: whether to start over can help. It can
+// if the others are a quorum that it could join anew, or if none of them serves, so that no copy can be compared.
+bool may_give_up_identity(const Survey& others);
 // For a leader with too few members to let clients in: whether to list absent ones, so that it has enough.
 bool should_list_absent(const Report& self, const Survey& others);
 // For a serving member: whether a majority would serve without the revoked ones, and nobody is changing the members.

@@ -423,7 +423,7 @@ void Supervisor::watch_etcd() {
   report_->set_has_leader(status && status->leader() != 0);
   reports_.publish(report_);
   // While the quorum needs the identity that it has kept, it could not join anew, however long its copy takes.
-  if (resumed_ && report_->state() != Report::SERVING && !serves_without_it(reports_.survey())) started_at_ = now();
+  if (resumed_ && report_->state() != Report::SERVING && !may_give_up_identity(reports_.survey())) started_at_ = now();
   const Duration patience = start_patience_ + (joins_beside_silence_ ? kPatienceWithSilence : 0s);
   if (report_->state() != Report::SERVING && now() > started_at_ + patience) {
     start_patience_ *= 2;
