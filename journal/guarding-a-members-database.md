@@ -34,6 +34,8 @@ An earlier prototype also ended etcd at the rename, and was dropped since the me
 its identity, as it already did for a revocation. It starts closed to clients and unguarded, is sent the database again, compares it, and arms the guard.
 It never gives up that identity for slowness while the others are no majority. `lagging-member-is-needed-for-the-quorum` tests that.
 
+Without TLS, no certificate can close an etcd to clients, so joiners had the bug too. Such an etcd now listens at a spare port until it has been compared, and restarts again.
+
 This also replaces the watch on the file's inode, and ends the moment in which a power cut left an uncompared copy with no mark.
 
 **Cost.** A member that lags by over 5,000 entries is sent the database twice, and checks its disk once more. While its supervisor is paused, it stays down.

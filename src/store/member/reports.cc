@@ -10,7 +10,7 @@
 #include "security/grpc.h"
 #include "security/grpc_clock.h"
 #include "store/member/etcd_admin.h"
-#include "store/member/kernel/closed_port.h"
+#include "store/member/kernel/ports.h"
 
 namespace baton::member {
 namespace {

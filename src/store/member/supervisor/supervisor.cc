@@ -11,6 +11,7 @@
 #include "security/files.h"
 #include "security/grpc.h"
 #include "service/service.h"
+#include "store/member/kernel/ports.h"
 
 namespace baton::member {
 namespace {
@@ -135,6 +136,7 @@ void Supervisor::stop_etcd() {
   settled_ = false;
   restart_by_.reset();
   resumed_ = false;
+  on_spare_port_ = false;
   revoked_were_needed_ = false;
   joins_beside_silence_ = false;
 }
@@ -142,6 +144,7 @@ void Supervisor::stop_etcd() {
 void Supervisor::step() {
   if (!report_) begin_waiting();
   if (guard_ && guard_->tripped_by()) on_rename();
+  if (on_spare_port_ && !disk_.expects_copy()) resume_etcd(/*for_a_copy=*/false);
   // etcd checks a certificate only when a connection is made.
   if ((follow_revocations() || drop_lifted_revocations()) && etcd_ && !restart_by_)
     restart_by_ = now() + kRestartPatience;
@@ -386,11 +389,15 @@ std::vector<std::string> Supervisor::all_peer_urls() const {
   return urls;
 }
 
-void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
+void Supervisor::start_etcd(const std::vector<std::string>& peer_urls, bool was_open) {
   // A joiner lets clients in once its copy has been compared.
-  open_to_clients_ = !disk_.expects_copy() && redundant_enough(peer_urls.size() + 1, members_.size());
+  open_to_clients_ = members_.size() == 1 || (was_open && !disk_.expects_copy());
   certify_etcd();
-  std::vector<std::string> command = etcd_command(settings_, members_.self, disk_, peer_urls);
+  // Without TLS, only the port can keep them out.
+  on_spare_port_ = settings_.certificates.empty() && disk_.expects_copy();
+  Address address = members_.self;
+  if (on_spare_port_) address.client_port = spare_port(address.ip);
+  std::vector<std::string> command = etcd_command(settings_, address, disk_, peer_urls);
   // No other disk has a lone member's writes, and a log whose end has been wiped looks like one that was torn. So each
   // write reaches the database before it is confirmed, which then shows how long the log was.
   if (members_.size() == 1) command.emplace_back("--backend-batch-limit=1");
@@ -404,9 +411,9 @@ void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
     }
   }
   guard_.emplace();
-  if (open_to_clients_) guard_database();
+  if (!peer_urls.empty() && !disk_.expects_copy()) guard_database();
   etcd_.emplace(std::move(command), disk_.lock(), STDOUT_FILENO, &*guard_);
-  admin_.emplace(members_.self.for_clients(), credentials_);
+  admin_.emplace(address.for_clients(), credentials_);
   upkeep_.emplace(*admin_, disk_, settings_, rewriter_);
   started_at_ = now();
 }
@@ -493,6 +500,7 @@ bool Supervisor::finish_joining() {
     if (!compare_with_others()) return false;
   }
   disk_.finish_joining();
+  if (on_spare_port_) return false;
   reports_.set_keys({});
   enter(Report::SERVING);
   check_database_at_ = now() + kCheckDatabaseEvery;
@@ -641,10 +649,16 @@ void Supervisor::restart_etcd() {
   // One that has had no quorum since its last restart does not answer.
   const bool answers = may_resume && (report_->state() == Report::SERVING || report_->has_leader());
   if (answers) committed_ = admin_->progress().raftindex();
+  if (may_resume) return resume_etcd(/*for_a_copy=*/false);
+  leave_and_stop_etcd();
+  begin_waiting();
+}
+
+void Supervisor::leave_and_stop_etcd() {
   report_->set_has_leader(false);
   enter(Report::JOINING);
   etcd_->shut_down();
-  may_resume ? resume_etcd(/*for_a_copy=*/false) : begin_waiting();
+  stop_etcd();
 }
 
 // The guard has killed etcd. If that was for a leader's database, the member has fallen far behind. It then starts
@@ -653,16 +667,15 @@ void Supervisor::on_rename() {
   const bool for_a_copy = Disk::names_a_sent_database(guard_->tripped_by().value());
   log::info(for_a_copy ? "restarting etcd, closed to clients until the leader's database has been compared"
                        : "restarting etcd, which has replaced its database's file");
-  report_->set_has_leader(false);
-  enter(Report::JOINING);
-  for_a_copy || open_to_clients_ ? resume_etcd(for_a_copy) : begin_waiting();
+  resume_etcd(for_a_copy);
 }
 
 // The others may have no quorum without this member, and then it could not join them anew. So etcd keeps its identity.
 // That is safe here alone: the disk has been in this process's hands all along, and is seen to have what etcd had.
 void Supervisor::resume_etcd(bool for_a_copy) {
   BATON_CHECK(members_.size() > 1);
-  stop_etcd();
+  const bool was_open = open_to_clients_;
+  leave_and_stop_etcd();
   const LogSummary left = summarize_log(disk_.live());
   if (left.last.index < committed_ || left.is_garbled || !disk_.prepare_to_resume()) return begin_waiting();
   read_disk();
@@ -670,7 +683,7 @@ void Supervisor::resume_etcd(bool for_a_copy) {
   reports_.publish(report_);
   if (for_a_copy) disk_.expect_copy(report_->log_end());
   const std::vector<std::string> all = all_peer_urls();
-  start_etcd({all.begin() + 1, all.end()});
+  start_etcd({all.begin() + 1, all.end()}, was_open);
   resumed_ = true;
 }
 

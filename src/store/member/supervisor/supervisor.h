@@ -48,7 +48,7 @@ class Supervisor {
   void join(const Address& through, const Report& its_report);
   void on_failure(const std::string& error);
 
-  void start_etcd(const std::vector<std::string>& peer_urls);
+  void start_etcd(const std::vector<std::string>& peer_urls, bool was_open = false);
   void guard_database();
   void watch_etcd();
   void on_status(const etcdserverpb::StatusResponse& status);
@@ -68,6 +68,7 @@ class Supervisor {
   void stop_if_revoked_are_needed(const etcdserverpb::StatusResponse& status);
   void restart_etcd();
   void on_rename();
+  void leave_and_stop_etcd();
   void resume_etcd(bool for_a_copy);
   void follow_certificates();
   void certify_etcd();
@@ -124,6 +125,8 @@ class Supervisor {
   // So does this.
   std::optional<Upkeep> upkeep_;
   bool open_to_clients_ = false;
+  // etcd serves only this supervisor, at a port that no client knows, and must restart to serve any other.
+  bool on_spare_port_ = false;
   security::Edition certificates_edition_;
   Time certify_at_;
   Time read_revoked_at_;

@@ -1,6 +1,6 @@
 // A firewall rejects a connection by ICMP, which the socket's error queue shows, or by a reset. One that this machine's
 // firewall makes arrives on the loopback device, though it bears the other machine's address.
-#include "store/member/kernel/closed_port.h"
+#include "store/member/kernel/ports.h"
 
 #include <linux/filter.h>
 #include <net/if_arp.h>
@@ -10,6 +10,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/descriptor.h"
+#include "base/system_error.h"
 
 namespace baton::member {
 namespace {
@@ -64,6 +65,16 @@ bool is_closed_port(const std::string& ip, uint16_t port) {
   msghdr icmp{};
   return error_of_connecting(socket.get(), endpoint) == ECONNREFUSED &&
          ::recvmsg(socket.get(), &icmp, MSG_ERRQUEUE) < 0;
+}
+
+uint16_t spare_port(const std::string& ip) {
+  tcp::endpoint endpoint{boost::asio::ip::make_address(ip), 0};
+  const Descriptor socket = socket_for(endpoint);
+  socklen_t size = endpoint.size();
+  if (::bind(socket.get(), endpoint.data(), size) != 0 || ::getsockname(socket.get(), endpoint.data(), &size) != 0) {
+    throw_system_error("cannot find a spare port at " + ip);
+  }
+  return endpoint.port();
 }
 
 }  // namespace baton::member
