@@ -14,7 +14,9 @@ import pytest
 from reproductions.rig.cluster import unpb
 from support.cluster import baton, eventually
 
-ARCHIVES = [Path(__file__).parent / f"old_stores/{commit}.tar.xz" for commit in ("0e7fac4", "dec5fe2")]
+# Their values are rewritten as they are first opened.
+REWRITTEN = ("0e7fac4", "dec5fe2")
+ARCHIVES = [Path(__file__).parent / f"old_stores/{commit}.tar.xz" for commit in (*REWRITTEN, "0ce8a3db", "76e21036")]
 MEMBERS = ("store-0", "store-1", "store-2")
 HOSTS = ("host-0", "host-1", "host-2", "host-3")
 # What the hosts' absence does not change.
@@ -91,7 +93,7 @@ def test_every_record_and_every_confirmed_write_is_there(archive, start_cluster,
     cluster.rename(notes["id"])
     put_in_place(cluster, tmp_path, notes["id"])
 
-    if put_in_place is mount_disks:
+    if put_in_place is mount_disks and archive.name.startswith(REWRITTEN):
         logs = lambda: "".join((cluster.dir / member / "log").read_text() for member in MEMBERS)
         eventually(lambda: logs().count("every value has a checksum") > 1, "the rewrite")
     cluster.run("cluster", "backup", tmp_path / "again", "--timeout", "2m")
