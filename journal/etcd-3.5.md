@@ -29,3 +29,4 @@ upgraded, the other two would each add themselves, exit, and cost the founder it
 With a majority upgraded nothing new is needed: a member whose etcd fails already joins last.
 
 **Tests.** `tests/store/test_etcd_upgrade.py` upgrades under writes, and cuts the power with none, one, two and all three upgraded.
+With 3.5.16 mounted over `/usr/bin/etcd`, the 183 cases of `store_test` and the 105 reproductions that concern the store's members end as they do on 3.4. The usual run has only the installed release.
