@@ -62,5 +62,5 @@ though nothing is lost. Nothing on the disks tells that case from the bug.
 ## Under load
 
 Three runs of about four minutes, one of them on etcd 3.5, had 24 writers and a reader at each member, on a machine at a load near 100. Their 44 faults were lags of 16,000 entries (alone, with the third member or the leader
-killed, with the supervisor paused, and with a power cut), defragmentation of all members at once, and power cuts during a founding. None of 428,000 confirmed writes was lost, none of 19,000 reads missed one, and the store always came back by itself.
+killed, with the supervisor paused, and with a power cut), defragmentation of all members at once, restarts of one, and power cuts during a founding. None of 428,000 confirmed writes was lost, none of 19,000 reads missed one, and the store always came back by itself.
 In the first two runs, some readers ended early through a fault of the script's.
