@@ -34,6 +34,8 @@ An earlier prototype also ended etcd at the rename, and was dropped since the me
 its identity, as it already did for a revocation. It starts closed to clients and unguarded, is sent the database again, compares it, and arms the guard.
 It never gives up that identity for slowness while the others are no majority. `lagging-member-is-needed-for-the-quorum` tests that.
 
+Without TLS, no certificate can close an etcd to clients, so joiners had the bug too. Such an etcd now listens at a spare port until it has been compared, and restarts again.
+
 This also replaces the watch on the file's inode, and ends the moment in which a power cut left an uncompared copy with no mark.
 
 **Cost.** A member that lags by over 5,000 entries is sent the database twice, and checks its disk once more. While its supervisor is paused, it stays down.
@@ -56,3 +58,9 @@ Each member works out that end in the pass that checks its disk, and keeps it in
 
 **Cost.** The best log may end in writes that were never committed. If no disk that has the whole snapshot is left either, the store waits for `--accept-data-loss`,
 though nothing is lost. Nothing on the disks tells that case from the bug.
+
+## Under load
+
+Three runs of about four minutes, one of them on etcd 3.5, had 24 writers and a reader at each member, on a machine at a load near 100. Their 44 faults were lags of 16,000 entries (alone, with the third member or the leader
+killed, with the supervisor paused, and with a power cut), defragmentation of all members at once, restarts of one, and power cuts during a founding. None of 428,000 confirmed writes was lost, none of 19,000 reads missed one, and the store always came back by itself.
+In the first two runs, some readers ended early through a fault of the script's.
