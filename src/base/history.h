@@ -1,7 +1,13 @@
-// Appends events to a history file (docs/records.md), for checkers outside the service.
+// Appends events to a history file (workloads/README.md), for checkers outside the service.
+//
+// Many processes share the file, and the kernel's lock on it passes no priority on. So no thread that a pause depends
+// on writes to it: a thread of its own does, and `record` waits for that only briefly. An event that takes longer is
+// kept in a file of this process's, PATH.late-XXXXXX, until it has been written. If the process is killed first, that
+// file stays, and is part of the history.
 #pragma once
 
 #include <initializer_list>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -22,14 +28,18 @@ class History {
   // An empty path records nothing. Throws std::system_error if the file cannot be opened.
   explicit History(const std::string& path);
 
-  // One write to the file, so many processes can share it and the event survives the writer being killed.
+  // Once this returns, the event survives the process being killed. Any thread may call it.
   void record(Time at, std::string_view event, std::span<const Field> fields) const;
   void record(Time at, std::string_view event, std::initializer_list<Field> fields) const {
     record(at, event, std::span{fields});
   }
+  // Waits until the shared file has every event, however long that takes. Never call it in a pause.
+  void flush() const;
 
  private:
-  Descriptor file_;
+  class Writer;
+
+  std::shared_ptr<Writer> writer_;
 };
 
 }  // namespace baton

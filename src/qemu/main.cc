@@ -30,6 +30,8 @@ int main(int argc, char** argv) try {
   if (argc == 2 && std::string_view(argv[1]) == "--check") return check();
   const hypervisor::VmArguments arguments = hypervisor::parse_vm_arguments(argc, argv);
   log::start("baton-qemu", arguments.vm.value, "info");
+  // QEMU may say something in a pause.
+  log::write_in_background();
   hypervisor::ignore_harmless_signals();
   hypervisor::RunFolder::note_own_pid(hypervisor::kLockFd);
   hypervisor::AgentLink agent;
@@ -42,8 +44,11 @@ int main(int argc, char** argv) try {
     throw std::runtime_error("its host's Baton was built without simulated devices");
   };
 #endif
-  return qemu::VmLoop(arguments, agent, make_devices).run();
+  const int status = qemu::VmLoop(arguments, agent, make_devices).run();
+  log::flush();
+  return status;
 } catch (const std::exception& error) {
+  baton::log::flush();
   std::fprintf(stderr, "baton-qemu: %s\n", error.what());
   return 1;
 }

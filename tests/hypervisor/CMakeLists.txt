@@ -4,6 +4,9 @@ baton_test(hypervisor_test
 string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)
 target_compile_definitions(hypervisor_test PRIVATE BATON_SANITIZED=${sanitized})
 
+# A program of its own, since it forks and then starts a thread.
+baton_test(history_test SOURCES history_test.cc USES baton_base)
+
 baton_library(driven_hosts
   SOURCES contract/driven_host.cc contract/mover.cc
   USES baton_base baton_messages GTest::gtest)

@@ -7,11 +7,28 @@
 #include "simulation/vm/state/vm_state.h"
 
 namespace baton::sim::testing {
+namespace {
+
+void add_lines(const std::filesystem::path& path, std::vector<std::string>& lines) {
+  std::ifstream file(path);
+  for (std::string line; std::getline(file >> std::ws, line) && !file.eof();) lines.push_back(line);
+}
+
+}  // namespace
 
 std::vector<nlohmann::json> read_events(const std::filesystem::path& history, const std::string& kind) {
   std::vector<nlohmann::json> events;
-  std::ifstream file(history);
-  for (std::string line; std::getline(file, line) && !file.eof();) {
+  // The late ones first, since a line leaves them only once it is in the shared file.
+  std::vector<std::string> late;
+  std::error_code absent;
+  for (const auto& entry : std::filesystem::directory_iterator(history.string() + ".late", absent))
+    add_lines(entry.path(), late);
+  std::vector<std::string> lines;
+  add_lines(history, lines);
+  for (const std::string& line : late) {
+    if (std::ranges::count(lines, line) == 0) lines.push_back(line);
+  }
+  for (const std::string& line : lines) {
     if (auto event = nlohmann::json::parse(line); event.at("ev") == kind) events.push_back(std::move(event));
   }
   return events;

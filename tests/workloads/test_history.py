@@ -24,3 +24,11 @@ def test_any_other_damage_is_an_error(tmp_path):
     cut_at(path := tmp_path / "history", 4000)
     with pytest.raises(ValueError):
         history.read(path)
+
+
+def test_events_that_have_yet_to_reach_the_shared_file_are_read_once(tmp_path):
+    path = tmp_path / "history"
+    history.History(path).record("stop", t=1)
+    (tmp_path / "history.late").mkdir()
+    (tmp_path / "history.late" / "killed").write_text('   {"t":1,"ev":"stop"}\n{"t":2,"ev":"run"}\n{"t":3,')
+    assert [event["ev"] for event in history.read(path)] == ["stop", "run"]

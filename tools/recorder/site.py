@@ -17,7 +17,7 @@ from random import Random
 from time import monotonic as now
 from typing import Any
 
-from workload import REPOSITORY
+from workload import REPOSITORY, history
 
 from . import Item
 from .mixes import Mix
@@ -151,7 +151,7 @@ class Site:
         for node, program in list(self.programs.items()):
             if program.poll() is not None:
                 self.note("exit", node=node, status=program.returncode)
-        shutil.copy(f"{TOP}/history.jsonl", self.out)
+        history.write(f"{self.out}/history.jsonl", history.read(f"{TOP}/history.jsonl"))
         self.note("end", wall=time.time() - now(), load=os.getloadavg()[0])
         with self.lock:
             self.open = False

@@ -1,5 +1,6 @@
 """The files that a run's processes append their events to (workloads/README.md): writing, following, and sorting."""
 
+import contextlib
 import heapq
 import json
 import os
@@ -41,7 +42,16 @@ def make_files_for_hosts(path):
 
 
 def _files(path):
-    return [path, *Path(path).parent.glob(f"{Path(path).name}.[0-9]*")]
+    return [path, *(file for file in Path(path).parent.glob(f"{Path(path).name}.*") if file.suffix[1:].isdigit())]
+
+
+def _late_lines(path: Path) -> set[bytes]:
+    """What processes have yet to write to the shared files, or were killed before they could (src/base/history.h)."""
+    lines: set[bytes] = set()
+    for file in path.parent.glob(f"{path.name}*.late/*"):
+        with contextlib.suppress(FileNotFoundError):
+            lines.update(map(bytes.lstrip, file.read_bytes().split(b"\n")[:-1]))
+    return lines
 
 
 class History:
@@ -85,9 +95,12 @@ class Tail:
 
 def read(path):
     """Every event, in order of time."""
+    # These first, since a line leaves them only once it is in a shared file.
+    late = _late_lines(Path(path))
     texts = (Path(file).read_bytes() for file in _files(path))
-    lines = (line for text in texts for line in _without_torn_events(text[: text.rfind(b"\n") + 1], 0).splitlines())
-    return sorted(map(json.loads, lines), key=lambda event: event["t"])
+    lines = [line for text in texts for line in _without_torn_events(text[: text.rfind(b"\n") + 1], 0).splitlines()]
+    late.difference_update(map(bytes.lstrip, lines))
+    return sorted(map(json.loads, [*lines, *late]), key=lambda event: event["t"])
 
 
 def write(path, events):

@@ -17,6 +17,8 @@ Sender::Sender(Machine& machine, hypervisor::AgentLink& agent, bool arrived)
     : machine_(machine), agent_(agent), release_windows_at_(arrived ? now() + kReleaseGrace : kNever) {}
 
 void Sender::open(uint64_t attempt, const vm::BeginPrecopy& begin) {
+  // However slow the history is, it has the start of this copy before the start of the next.
+  machine_.identity().history.flush();
   attempt_ = attempt;
   begin_ = begin;
   release_windows_at_ = kNever;

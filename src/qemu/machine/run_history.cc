@@ -77,6 +77,8 @@ void RunHistory::record_stop() {
 }
 
 void RunHistory::on_attempt(uint64_t attempt, const vm::BeginPrecopy& begin) {
+  // However slow the history is, it has the start of this copy before the start of the next.
+  history_.flush();
   attempt_ = attempt_label(arguments_.vm, AttemptNumber{attempt});
   begin_ = begin;
 }
