@@ -431,11 +431,21 @@ void Planner::count_with(const v1::Tally* tally, const Migration& migration) {
   } else if (const uint64_t pause = record.destination_pause_us(); pause > record.migration().tally().pause_us()) {
     record.mutable_migration()->mutable_tally()->set_pause_us(pause);
   }
-  context_.observer.on_migration_finished(record.migration());
-  if (same(record, migration.record)) return;
+  // With nothing to write, no later planner would take it up again.
+  if (same(record, migration.record)) {
+    if (!record.counted()) context_.observer.on_migration_finished(record.migration());
+    return;
+  }
+  record.set_counted(true);
   store::Transaction transaction;
   swap_in(transaction, keys::kMigration + migration.name, migration.revision, record);
-  context_.commit(std::move(transaction), [](const store::Outcome&) {});
+  // A planner that has been replaced may not know it yet. Of the two, only the one whose write goes through counts it.
+  context_.commit(std::move(transaction), [this, finished = record.migration(),
+                                           was_counted = migration.record.counted()](const store::Outcome& outcome) {
+    if (was_counted) return;
+    if (committed(outcome)) return context_.observer.on_migration_finished(finished);
+    if (untallied_.emplace(finished.vm(), finished.name()).second) review_soon(finished.vm());
+  });
 }
 
 }  // namespace baton::control
