@@ -104,6 +104,7 @@ BandwidthAllocator::BandwidthAllocator(Context& context, const Sessions& session
 
 void BandwidthAllocator::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
   Rack& rack = racks_[host.spec().rack()];
+  rack.lost_parts.erase(host.name);
   const auto [entry, added] = rack.senders.try_emplace(host.name, Sender{&host, context_.now()});
   Sender& sender = entry->second;
   const cluster::Traffic before = std::exchange(sender.traffic, heartbeat.traffic());
@@ -117,7 +118,17 @@ void BandwidthAllocator::on_heartbeat(const Host& host, const cluster::HostHeart
 
 void BandwidthAllocator::on_detached(const Host& host) {
   const auto rack = racks_.find(host.spec().rack());
-  if (rack != racks_.end() && rack->second.senders.erase(host.name) > 0) allocate(rack->first, rack->second);
+  if (rack == racks_.end() || !rack->second.senders.contains(host.name)) return;
+  forget_sender(rack->second, host.name);
+  allocate(rack->first, rack->second);
+}
+
+void BandwidthAllocator::forget_sender(Rack& rack, const std::string& host) {
+  const Sender sender = rack.senders.extract(host).mapped();
+  const auto is_leaving = [&](const Vm* vm) { return vm->owner == sender.host && vm->record.has_attempt(); };
+  if (sender.allowance.fallback_cap_bytes_per_s() == 0 || std::ranges::none_of(sender.host->vms, is_leaving)) return;
+  const Duration silence = Pulse::for_fleet(context_.fleet.hosts().size(), /*busy=*/true).silence;
+  rack.lost_parts[host] = {rate_of(sender.allowance.cap_bytes_per_s()), context_.now() + silence};
 }
 
 void BandwidthAllocator::on_weight(const cluster::Gossip::Weight& weight) {
@@ -139,14 +150,20 @@ void BandwidthAllocator::tick() {
   }
   std::erase_if(drain_parts_, [&](const auto& entry) { return now > entry.second.lapses_at; });
   for (auto& [name, rack] : racks_) {
-    std::erase_if(rack.senders, [&](const auto& entry) { return now - entry.second.heard_at > kReportLasts; });
+    std::vector<std::string> silent;
+    for (const auto& [host, sender] : rack.senders) {
+      if (now - sender.heard_at > kReportLasts) silent.push_back(host);
+    }
+    for (const std::string& host : silent) forget_sender(rack, host);
+    std::erase_if(rack.lost_parts, [&](const auto& entry) { return now > entry.second.lapses_at; });
     // Hosts' own rates are of different moments, and add up to too much when they take turns.
     const Rate delivered = Rate::of(std::exchange(rack.delivered, {}), kTick);
     rack.mean.bytes_per_s += kNewestShare * (delivered.bytes_per_s - rack.mean.bytes_per_s);
     rack.peak = std::max(rack.mean, Rate{rack.peak.bytes_per_s * (1 - kPeakFading)});
     allocate(name, rack);
   }
-  std::erase_if(racks_, [](const auto& entry) { return entry.second.senders.empty(); });
+  std::erase_if(racks_,
+                [](const auto& entry) { return entry.second.senders.empty() && entry.second.lost_parts.empty(); });
   if (!racks_.empty() || !drain_parts_.empty()) tick_.ring_within(kTick);
 }
 
@@ -160,7 +177,8 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     if (trip_us != 0 && (least_trip_us == 0 || trip_us < least_trip_us)) least_trip_us = trip_us;
     sent.bytes_per_s += rate_of(sender.traffic.bytes_per_s()).bytes_per_s;
   }
-  const Rate rack_cap = local_part_of_cap(name);
+  const Rate rack_cap = local_part_of_cap(name, rack);
+  const Rate equal_part = equal_part_of_cap(name);
   const Rate declared = payload_of(context_.fleet.uplink_capacity(name));
   const Rate most_sent = std::max(rack.peak, sent);
   const Rate capacity = lower(declared.known() ? declared : most_sent, rack_cap);
@@ -198,6 +216,8 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     const bool has_share = unreserved < 1 || context_.now() - senders[i]->sending_since > kTimeToShow;
     if (has_share) allowance.set_share_bytes_per_s(std::max(shares[i], reserved[i]).in(1s).count());
     allowance.set_cap_bytes_per_s(lower(caps[i], own_cap(*senders[i]->host)).in(1s).count());
+    if (equal_part.known() && equal_part < rate_of(allowance.cap_bytes_per_s()))
+      allowance.set_fallback_cap_bytes_per_s(equal_part.in(1s).count());
     allowance.set_rack_reservation(unreserved < kAmpleLeftOver ? rack.reservations : 0);
     allowance.set_least_trip_us(least_trip_us);
     allowance.set_weight(drain_part(*senders[i]->host).weight);
@@ -279,16 +299,27 @@ size_t BandwidthAllocator::hosts_making_room_for(const Drain& drain) const {
   return hosts ? hosts->size() : 0;
 }
 
-// A host that is not attached here may be sending under another controller, so an equal part is set aside for it.
-Rate BandwidthAllocator::local_part_of_cap(const std::string& rack) const {
-  const Rate whole = payload_of(context_.fleet.rack_cap(rack));
+// What a host may send without being told, since all of its rack's hosts could do so at once.
+Rate BandwidthAllocator::equal_part_of_cap(const std::string& rack) const {
+  const size_t hosts = std::max<size_t>(context_.fleet.hosts_in_rack(rack).size(), 1);
+  return {payload_of(context_.fleet.rack_cap(rack)).bytes_per_s / static_cast<double>(hosts)};
+}
+
+// A host that is not attached here may be sending under another controller, or under none, so an equal part is set
+// aside for it.
+Rate BandwidthAllocator::local_part_of_cap(const std::string& name, const Rack& rack) const {
+  const Rate whole = payload_of(context_.fleet.rack_cap(name));
   if (!whole.known()) return whole;
   double here = 0;
   double elsewhere = 0;
-  for (const std::string& host : context_.fleet.hosts_in_rack(rack)) {
+  for (const std::string& host : context_.fleet.hosts_in_rack(name)) {
     if (!context_.fleet.fenced_hosts().contains(host)) ++(sessions_.attached(host) ? here : elsewhere);
   }
-  return {whole.bytes_per_s * std::max(here, 1.0) / (std::max(here, 1.0) + elsewhere)};
+  double not_lost = whole.bytes_per_s;
+  for (const auto& [host, part] : rack.lost_parts) not_lost -= part.cap.bytes_per_s;
+  // A cap of nothing would be no cap.
+  not_lost = std::max(not_lost, kLeastOfAnEqualPart / 4 * equal_part_of_cap(name).bytes_per_s);
+  return {std::min(not_lost, whole.bytes_per_s * std::max(here, 1.0) / (std::max(here, 1.0) + elsewhere))};
 }
 
 // The host's own, or its part of its drain's.
@@ -300,6 +331,7 @@ void BandwidthAllocator::update(Sender& sender, const cluster::Allowance& allowa
   const cluster::Allowance& told = sender.allowance;
   const bool news = allowance.reservation() != told.reservation() ||
                     allowance.rack_reservation() != told.rack_reservation() ||
+                    allowance.fallback_cap_bytes_per_s() != told.fallback_cap_bytes_per_s() ||
                     differs(told.share_bytes_per_s(), allowance.share_bytes_per_s()) ||
                     differs(told.cap_bytes_per_s(), allowance.cap_bytes_per_s());
   if (!news) return;
@@ -310,12 +342,8 @@ void BandwidthAllocator::update(Sender& sender, const cluster::Allowance& allowa
 cluster::Allowance BandwidthAllocator::allowance(const Host& host) const {
   const Rack* rack = find(racks_, host.spec().rack());
   if (const Sender* sender = rack ? find(rack->senders, host.name) : nullptr) return sender->allowance;
-  // What it may start with: all of its rack's hosts could start at once.
-  const double hosts =
-      static_cast<double>(std::max<size_t>(context_.fleet.hosts_in_rack(host.spec().rack()).size(), 1));
-  const Rate of_rack{payload_of(context_.fleet.rack_cap(host.spec().rack())).bytes_per_s / hosts};
   cluster::Allowance allowance;
-  allowance.set_cap_bytes_per_s(lower(of_rack, own_cap(host)).in(1s).count());
+  allowance.set_cap_bytes_per_s(lower(equal_part_of_cap(host.spec().rack()), own_cap(host)).in(1s).count());
   return allowance;
 }
 

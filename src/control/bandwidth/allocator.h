@@ -57,7 +57,13 @@ class BandwidthAllocator {
     // As it was last told.
     cluster::Allowance allowance;
   };
+  // The part of a rack's cap that a host may go on using, until it must have noticed that it has no controller.
+  struct LostPart {
+    Rate cap;
+    Time lapses_at;
+  };
   struct Rack {
+    std::map<std::string, LostPart> lost_parts;
     std::map<std::string, Sender> senders;
     // What they have delivered since the last tick, and the mean rate of that.
     Bytes delivered;
@@ -75,6 +81,7 @@ class BandwidthAllocator {
     Revision as_of = 0;
   };
 
+  void forget_sender(Rack& rack, const std::string& host);
   void apply_caps();
   void tick();
   void allocate(const std::string& name, Rack& rack);
@@ -82,7 +89,8 @@ class BandwidthAllocator {
   DrainPart drain_part(const Host& host) const;
   size_t hosts_making_room_for(const Drain& drain) const;
   Rate own_cap(const Host& host) const;
-  Rate local_part_of_cap(const std::string& rack) const;
+  Rate equal_part_of_cap(const std::string& rack) const;
+  Rate local_part_of_cap(const std::string& name, const Rack& rack) const;
   void update(Sender& sender, const cluster::Allowance& allowance);
 
   Context& context_;
