@@ -225,6 +225,15 @@ TEST_F(DestinationTest, DropsACopyWhoseProcessDoesNotAnswerForASixthOfTheDeadlin
   EXPECT_TRUE(host.ending().retry());
 }
 
+TEST_F(DestinationTest, DoesNotTakeStateThatQemuRejectsForALostPeer) {
+  reach_receiving();
+  host.vm("failed: 'Size mismatch: pc.bios' rejected: true");
+  host.vm_exits();
+  EXPECT_EQ(host.ending().failure().reason(), v1::REASON_REJECTED);
+  EXPECT_THAT(host.ending().failure().detail(), testing::HasSubstr("Size mismatch: pc.bios"));
+  EXPECT_TRUE(host.ending().retry());
+}
+
 TEST_F(DestinationTest, WaitsForAnyLoadWhileTheProcessAnswersPings) {
   reach_verifying();
   for (int ping = 0; ping < 20; ++ping) {

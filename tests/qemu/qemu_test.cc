@@ -1,5 +1,4 @@
 // baton-qemu keeps the contract of every VM process, and copes with what only QEMU can do wrong.
-#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 
 #include <bit>
@@ -89,20 +88,21 @@ TEST_F(RealGuest, AFlippedBitNeverPassesForTheSourcesState) {
 }
 
 // Expected to fail: the bug is open, and among the README's known issues.
-TEST_F(RealGuest, AStreamThatQemuRejectsCountsAsCorrupt) {
+TEST_F(RealGuest, AStreamThatQemuRejectsIsReportedAsThatWithItsWords) {
   source.start(spec);
   Mover mover = retry(1);
   mover.corrupt_next_chunk(0);
   while (mover.status(0).offset() == 0) mover.copy_devices();
-  const bool corrupt = destination.await(Event::kFailed).corrupt();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(corrupt), "corrupt");
+  const Event event = destination.await(Event::kFailed);
+  EXPECT_TRUE(event.rejected()) << event.failed();
+  EXPECT_THAT(event.failed(), ::testing::HasSubstr("load of migration failed"));
 }
 
 TEST_F(RealGuest, AnArrivingQemuThatIsKilledDoesNotCountAsCorrupt) {
   begin().copy_devices();
   ::kill(destination.qemus_pid(), SIGTERM);
   const Event event = destination.await(Event::kFailed);
-  EXPECT_FALSE(event.corrupt()) << event.failed();
+  EXPECT_FALSE(event.corrupt() || event.rejected()) << event.failed();
 }
 
 TEST_F(RealGuest, QemuDiesWithItsWatchdogEvenWithNoAgent) {

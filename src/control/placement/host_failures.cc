@@ -88,6 +88,7 @@ void HostFailures::on_ending(const Vm& vm) {
     case v1::REASON_INCOMPATIBLE:
     case v1::REASON_DEVICE:
     case v1::REASON_CHECKSUM:
+    case v1::REASON_REJECTED:
       return note(ending.destination(), {.source = ending.source()}, kAfterALostAttempt, std::move(what));
     case v1::REASON_CANCELLED:
       return;

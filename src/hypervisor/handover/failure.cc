@@ -34,6 +34,7 @@ vm::Event failed_event(uint64_t attempt, const std::exception& error) {
     event.set_corrupt(true);
     event.set_remedy(corruption->remedy);
   }
+  event.set_rejected(dynamic_cast<const RejectedState*>(&error) != nullptr);
   if (const auto* failure = dynamic_cast<const DeviceFailure*>(&error)) {
     event.mutable_faulty_devices()->Assign(failure->devices.begin(), failure->devices.end());
   }

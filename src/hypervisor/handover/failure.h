@@ -19,6 +19,11 @@ struct CorruptState : std::runtime_error {
   std::string remedy;
 };
 
+// A destination's hypervisor would not load the state. It may be damaged, or may not suit this host.
+struct RejectedState : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // The VM cannot go on without these devices.
 struct DeviceFailure : std::runtime_error {
   DeviceFailure(std::vector<uint32_t> numbers, std::string_view what_happened);

@@ -170,6 +170,13 @@ void Destination::on_vm_event(const vm::Event& event, Actions& actions) {
                        event.remedy().empty() ? "check both hosts' memory and network cards" : event.remedy()),
          actions);
   }
+  if (event.rejected()) {
+    drop(failed_ending(
+             v1::REASON_REJECTED, Retry::kMayHelp,
+             fmt::format("QEMU on {} would not load the guest's state: {}", host_.name.value, event.failed()),
+             "check that both hosts have the same QEMU and firmware, and else their memory; see that agent's log"),
+         actions);
+  }
   if (event.has_failed() && !event.faulty_devices().empty()) {
     drop(blaming(failed_ending(v1::REASON_DEVICE, Retry::kMayHelp,
                                fmt::format("on {}, {}", host_.name.value, event.failed()), "check that host's devices"),

@@ -10,6 +10,7 @@
 #include "base/scheduling.h"
 #include "base/system_error.h"
 #include "hypervisor/backends.h"
+#include "hypervisor/handover/failure.h"
 #include "qemu/machine/command_line.h"
 
 namespace baton::qemu {
@@ -161,6 +162,7 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
     console_.flush();
     const std::string how = process_.describe_exit();
     if (powered_off_) throw PoweredOff{};
+    if (how.find("load of migration failed") != std::string::npos) throw handover::RejectedState(how);
     throw std::runtime_error(how);
   }
   flush_errors_.on_wake(poller, disks_are_active_);
