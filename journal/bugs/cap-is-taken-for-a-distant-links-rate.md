@@ -1,4 +1,4 @@
-# A cap is taken for the rate of a distant link (open)
+# A cap is taken for the rate of a distant link
 
 **How it showed.** An independent test gave an idle VM 4 MiB of final state, a link of 400 Mbit/s with a round trip of 20 ms, and a cap of 50 Mbit/s.
 The migration failed with `pause_budget`: "at 5.8 MiB/s … use a faster link". That is the cap, for which a paused VM does not wait.
@@ -12,6 +12,7 @@ In 5 runs of 5 the guest had four pauses undone, lost 963 ms and did not move. W
 
 To measure without the cap was rejected: on a fast link one measurement would take minutes of a small cap to make up for.
 
-**Left to try.** That fix, with a return to the cautious measure once a pause has been undone.
+**Fix.** The hopeful measure is used only for a VM whose final state could not fit at the cap's rate, so one that would otherwise be refused; and only until its first pause.
+The busy guest above has no final state, and is measured as before. Behind such a shaper, a VM with much final state loses one pause and is then refused, with the advice to raise the cap.
 
-**Test.** `Cap.IsNotTakenForTheRateOfADistantLink`, in the simulator, is expected to fail.
+**Test.** `Cap.IsNotTakenForTheRateOfADistantLink`, in the simulator, which has no shaper with a burst.

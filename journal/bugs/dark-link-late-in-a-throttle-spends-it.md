@@ -25,4 +25,6 @@ The last mended some silences of 150 and 300 ms. But at 200 ms its longer pause 
 **What is left.** From 250 ms on, less than the 300 ms of a whole round remain once the silence shows. Throttling could also spend the part of a pause budget that the predicted pause does not need.
 That was not tried: it takes from the margin of the pause itself. No fix can mend all: a guest that needs all its throttling, and meets a silence at the end of it, cannot move within the loss that it is promised.
 
-**Tests.** The script of this name, whose outage begins close to that boundary, and `Throttle.ASilenceLateInItCostsOnlyTime`. Both are expected to fail.
+**Since then,** [one rule](../throttle-evidence.md) has moved that boundary, and a migration that fails beyond it has a reason of its own, which a drain tries again.
+
+**Tests.** The script of this name, which may still fail on a busy machine, and `Throttle.NoFaultInItIsHeldAgainstTheGuestOrCostsItMore`.

@@ -49,3 +49,8 @@ The first fix costs a pause that has waited for its link one more round trip bef
 
 **What cannot be fixed.** A process must have the priority before the source hears of its turn, and a device may regrow just after that. The pause then comes
 a whole load later. So a process can have the priority briefly, long before its pause. Whether that is what `scripts/audit --peak 2000` once saw, 2 s before a pause, is not known.
+
+**Seen again, and still open.** `scripts/audit --peak 200` on four crowded cores found it 3.5 s before a pause. That record was not kept, so this comes from reading.
+A pause is postponed for at most 3 s while a host is late, which fits the figure. The source learns of the destination's lateness only from a turn, so it asks for one as often as every 300 ms meanwhile,
+and each raises the priority until the source, which has none, gives it back. On crowded cores two looks in a row can each meet one.
+The remedy is to send the lateness with each `pong`, so that a source postpones without asking. To ask only once would make every postponement last its full 3 s. Neither was built.

@@ -1,4 +1,4 @@
-# A frozen source or a moment of loss spends a throttle (open)
+# A frozen source or a moment of loss spends a throttle
 
 Found by an independent test of [the fix for a dark link](dark-link-spends-the-throttle.md). The code before that fix has both too.
 
@@ -6,7 +6,6 @@ Found by an independent test of [the fix for a dark link](dark-link-spends-the-t
 
 **Likely cause.** A throttle is charged by the clock, and only a silent destination lifts it. A frozen agent can lift nothing, and pings get through a lossy path.
 
-**No fix was tried.** The guest has really lost that time, so it cannot be given back, as with [a link that goes dark late](dark-link-late-in-a-throttle-spends-it.md).
-To lift the throttle while chunks are overdue might mend the second.
+**Fix.** [One rule for every fault](../throttle-evidence.md).
 
-**Tests.** `paused-source-spends-the-throttle` (3 runs of 3) and `lossy-moment-spends-the-throttle` (5 of 5). Both are expected to fail, and rest on real time.
+**Tests.** `paused-source-spends-the-throttle` and `lossy-moment-spends-the-throttle`, which rest on real time, and `Throttle.*` in the simulator.

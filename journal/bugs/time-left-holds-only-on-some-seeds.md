@@ -13,4 +13,15 @@
 
 **Fix.** All means end at the present. A host may inherit the rates of those that finish before it, and one that shares an uplink is allowed a tenth over its best. We also tried taking off the bytes sent since each report: it gained little, and made other estimates a quarter too short. **About one seed in thirty still fails.**
 
+**A second attempt.** Of seeds 2 to 150, four missed, in two ways. One sample dipped to 0.78, because a VM that had just moved counted with its size and without its bytes, which come a moment later. That is fixed: the least ratio is now 0.96.
+The others reach 1.32 late in the drain, when two hosts share the uplink at 0.56 and 0.44 and the faster is taken to be at its link's rate. That looks just like a host at its link's rate beside one that shares a destination.
+
+| A host shares if another is this much faster | Its best rate is raised by | Seeds of 299 that miss | A host at its link's rate |
+| --- | --- | --- | --- |
+| 2, as now | 1.1 | About one in fifty | Right |
+| 1.25 | 1.25 | None | A fifth too short, or withheld in 19% of views |
+| 1.25 | The geometric mean of the times at 1.1 and 1.5 | None | Withheld in 16% |
+
+Both only move the error to the other case, so neither was kept. What is left to try is to remember whether a host's rate rose when another finished.
+
 **Test.** Those four of `SharedNetwork`, with their seeds unchanged. `TheTimeLeftHoldsBehindANarrowUplinkOnEverySeed` looks for a seed that is left, and is expected to fail.

@@ -135,9 +135,14 @@ const Reports::OfMigration& Redirector::report_on(const Vm& vm) const {
   return reports_.of_migration(vm.record.attempt().migration());
 }
 
-// What has been sent, and not what is left: a guest that keeps writing is no reason to start again.
+// What is on its way would be lost too, and shows only in what is left. But a guest that keeps writing is no reason to
+// start again, so what has arrived is the least.
 double Redirector::share_sent(const Vm& vm) const {
-  return Bytes{report_on(vm).progress.tally().sent_bytes()}.real() / std::max(vm.size.real(), 1.0);
+  const v1::Progress& progress = report_on(vm).progress;
+  Bytes gone = Bytes{progress.total_bytes()} - Bytes{progress.left_bytes()};
+  for (const v1::DeviceProgress& device : progress.devices()) gone += Bytes{device.unloaded_bytes()};
+  if (progress.path_is_blocked()) gone = {};
+  return std::max(gone, Bytes{progress.tally().sent_bytes()}).real() / std::max(vm.size.real(), 1.0);
 }
 
 }  // namespace baton::control

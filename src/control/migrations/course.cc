@@ -473,7 +473,9 @@ class Steering {
           fmt::format("; that was an earlier attempt, and time ran out as one to {} began", migration().destination()));
     }
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());
-    if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
+    // Damage seldom comes twice. A host that rejects the state again will always do so.
+    if (reason == v1::REASON_CHECKSUM || (reason == v1::REASON_REJECTED && !has_untried_destination()))
+      record().set_checksum_failures(record().checksum_failures() + 1);
     if (is_last_word(ending)) return begin_cleanup();
     course_.inspect = was_turned_away(reason) && !ending.blameless();
     const Duration wait = context_.jittered(backoff(reason));
@@ -685,8 +687,11 @@ class Steering {
   void complete() {
     migration().clear_failure();
     renew_notice();
-    if (record().attempt() == vm_.last_attempt())
+    if (record().attempt() == vm_.last_attempt()) {
       record().set_destination_pause_us(vm_.ending().destination_pause_us());
+      if (const uint64_t lost = vm_.ending().claimed_guest_lost_us())
+        migration().mutable_tally()->set_guest_lost_us(record().earlier().guest_lost_us() + lost);
+    }
     finish(v1::Migration::COMPLETED);
   }
 
@@ -770,8 +775,8 @@ void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord&
 
 bool may_try_again(const cluster::MigrationRecord& migration, const cluster::Ending& ending) {
   const v1::Reason reason = ending.failure().reason();
-  const bool of_settings =
-      reason == v1::REASON_DEADLINE || reason == v1::REASON_STALLED || reason == v1::REASON_PAUSE_BUDGET;
+  const bool of_settings = reason == v1::REASON_DEADLINE || reason == v1::REASON_STALLED ||
+                           reason == v1::REASON_THROTTLE_WASTED || reason == v1::REASON_PAUSE_BUDGET;
   const bool outdated = ending.has_settings() ? loosens(migration.migration().settings(), ending.settings())
                                               : migration.loosened_in() == migration.attempt();
   return ending.retry() || (of_settings && outdated);

@@ -14,6 +14,8 @@ constexpr Rate kSlowestPath = Rate::of(1_MiB, 1s);
 constexpr int kFirstCopies = 3;
 // Attempts that fail again and again get no more time once they have sent this many copies together.
 constexpr uint64_t kMostCopiesInAll = 3;
+// A path that drops large packets may let a few small chunks through.
+constexpr Bytes kLeastProgress = 64_KiB;
 // A source reports its progress twice in this long.
 constexpr Duration kLookEvery = 1s;
 
@@ -64,8 +66,10 @@ std::optional<Duration> extend_default_deadline(cluster::MigrationRecord& migrat
   if (deadline >= longest) return std::nullopt;
   if (age < deadline / kFirstCopies) return deadline / kFirstCopies - age;
   if (progress.attempt() != vm.record.attempt().number()) return kLookEvery;
+  if (progress.path_is_blocked() || progress.tally().sent_bytes() == 0) return kLookEvery;
   const uint64_t sent = migration.earlier().sent_bytes() + progress.tally().sent_bytes();
-  if (sent <= migration.sent_at_default_deadline() || progress.total_bytes() == 0) return kLookEvery;
+  if (sent < migration.sent_at_default_deadline() + kLeastProgress.count() || progress.total_bytes() == 0)
+    return kLookEvery;
   if (first_copy_is_over(progress) || sent / kMostCopiesInAll >= progress.total_bytes()) return std::nullopt;
   const Duration began = first_copy_began(progress);
   if (const Duration due = began + (deadline - began) / kFirstCopies; age < due) return due - age;

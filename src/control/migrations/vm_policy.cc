@@ -47,8 +47,9 @@ std::string advice_on_budget(const v1::Migration& migration, const v1::VmPolicy&
   const v1::Reason reason = migration.failure().reason();
   const v1::Settings& settings = migration.settings();
   const bool sets_pause = reason == v1::REASON_PAUSE_BUDGET && policy.pause_budget_ms() == settings.pause_budget_ms();
-  const bool sets_loss = (reason == v1::REASON_PAUSE_BUDGET || reason == v1::REASON_STALLED) &&
-                         policy.max_guest_loss_ms() != 0 && policy.max_guest_loss_ms() == settings.max_guest_loss_ms();
+  const bool sets_loss =
+      (reason == v1::REASON_PAUSE_BUDGET || reason == v1::REASON_STALLED || reason == v1::REASON_THROTTLE_WASTED) &&
+      policy.max_guest_loss_ms() != 0 && policy.max_guest_loss_ms() == settings.max_guest_loss_ms();
   if (migration.overrides().budget() || !(sets_pause || sets_loss)) return "";
   return "; that limit is the VM's own, so change it with `baton vm set`, or add --override-budget";
 }

@@ -1,8 +1,6 @@
 // Joins the rounds, a reservation and the throttle, and decides when to abort. convergence_words.cc says why.
 #include "migration/convergence/convergence.h"
 
-#include <fmt/core.h>
-
 namespace baton::migration {
 namespace {
 
@@ -60,14 +58,14 @@ bool may_just_make_it(const Situation& situation) {
 
 bool Convergence::advance(const Situation& situation, bool armed, bool may_pause, Demand& demand, Actions& actions) {
   follow_limits(situation);
+  watch_throttle(situation, demand.watches_destination);
   if (armed) awaits_arming_since_.reset();
   if (awaits_arming()) {
     stand_by(*awaits_arming_since_, situation, demand, actions);
     return false;
   }
   // A throttle is of no use while nothing may be sent, or the destination could not take the VM.
-  throttle_met_silence_ |= throttle_ > 0 && situation.flow.destination_is_held_up;
-  const bool held_up = situation.flow.kept_quiet || waits_for_destination(situation);
+  const bool held_up = situation.flow.kept_quiet || throttle_.must_wait(situation);
   held_up_since_ = held_up ? held_up_since_.value_or(situation.now) : std::optional<Time>{};
   if (held_up_since_) {
     stand_by(*held_up_since_, situation, demand, actions);
@@ -89,6 +87,8 @@ bool Convergence::advance(const Situation& situation, bool armed, bool may_pause
   // Unless more rounds are needed, a hold never goes back to an earlier way of holding.
   const Hold least = situation.flow.has_reservation && !need.for_rounds ? demand.hold : Hold::kShare;
   demand.hold = std::max(least, how_to_hold(situation, need.for_rounds));
+  const bool has_tried = situation.limits.wary || has_paused_;
+  demand.measures_past_cap = situation.flow.cap.known() && !situation.could_fit(situation.flow.cap) && !has_tried;
   const bool holds_idle = demand.hold == Hold::kIdle && situation.flow.has_reservation;
   demand.watches_queue =
       situation.flow.round_sent && may_pause && (queues_are_in_the_way(situation) || (holds_idle && !situation.fits()));
@@ -105,14 +105,14 @@ bool Convergence::advance(const Situation& situation, bool armed, bool may_pause
   } else if (!too_far_since_) {
     too_far_since_ = situation.now;
   }
-  const uint32_t calming =
-      calming_.advance(situation, gaps_.open(), first_round_out_, situation.limits.lost_earlier + guest_lost_, actions);
+  const uint32_t calming = calming_.advance(situation, gaps_.open(), first_round_out_,
+                                            situation.limits.lost_earlier + guest_lost(), actions);
   // A throttle that was lifted for a wait comes back only with the reservation that was given up for it.
-  const bool awaits_link = throttle_ == 0 && need.for_rounds && !situation.flow.has_reservation;
+  const bool awaits_link = throttle_.percent() == 0 && need.for_rounds && !situation.flow.has_reservation;
   const uint32_t throttle = std::max(awaits_link ? 0 : rounds_.throttle(), calming);
   if (throttle > 0 && !armed) awaits_arming_since_ = situation.now;
-  set_throttle(situation, armed ? throttle : 0, actions);
-  demand.watches_destination = throttle_ > 0;
+  awaits_arming() ? throttle_.interrupt(situation, actions) : throttle_.set(situation, throttle, actions);
+  demand.watches_destination = throttle_.percent() > 0;
   demand.lead = situation.devices.lead(situation.now);
   return ready;
 }
@@ -125,10 +125,10 @@ void Convergence::follow_limits(const Situation& situation) {
   if (ceiling_rose || situation.limits.pause_budget > before.pause_budget) rounds_.on_limits_raised();
 }
 
-// To lift a throttle undoes what it has gained. So one that could not be repeated stays on, in case the wait is short.
-bool Convergence::waits_for_destination(const Situation& situation) const {
-  const Duration left = situation.limits.allowance_for_throttling() - situation.guest_lost;
-  return situation.flow.destination_is_held_up && (throttle_ == 0 || left >= guest_lost_ - lost_before_throttle_);
+void Convergence::watch_throttle(const Situation& situation, bool is_wanted) {
+  const std::optional<Rounds::Result>& round = rounds_.last_failure();
+  throttle_.observe(situation, round ? round->rate() : Rate{}, round ? round->left : Bytes{}, is_wanted);
+  if (throttle_.take_interruption()) rounds_.on_throttle_interrupted();
 }
 
 // If that takes long, other VMs may need the link, and what was seen of the regrowths goes out of date.
@@ -136,12 +136,13 @@ void Convergence::stand_by(Time since, const Situation& situation, Demand& deman
   idle(situation, actions);
   if (situation.now - since < kUsualWait) return;
   reserver_.advance(situation, {}, demand, actions);
-  if (situation.flow.destination_is_held_up) return start_over_after_silence();
+  if (throttle_.must_wait(situation)) return start_over_after_silence();
   calming_ = {};
   detector_ = {};
 }
 
 void Convergence::await_link(Time since, const Situation& situation, Actions& actions) {
+  watch_throttle(situation, /*is_wanted=*/false);
   idle(situation, actions);
   if (situation.now - since >= kUsualWait) start_over_after_silence();
 }
@@ -161,7 +162,8 @@ bool Convergence::reservation_is_ready(const Situation& situation, Hold hold) co
 // Throttling cannot help while nothing is sent, and the time is no evidence of a stall.
 void Convergence::idle(const Situation& situation, Actions& actions) {
   detector_.observe(situation, /*excused=*/true);
-  set_throttle(situation, 0, actions);
+  if (throttle_.percent() > 0) rounds_.on_throttle_lifted(situation);
+  throttle_.interrupt(situation, actions);
 }
 
 void Convergence::watch_for_stall(const Situation& situation, bool converged) {
@@ -203,26 +205,17 @@ void Convergence::watch_for_livelock(const Situation& situation, Demand& demand,
   }
 }
 
-// The VM's process is told when the allowance or the deadline runs out, so neither depends on this agent running then.
-void Convergence::set_throttle(const Situation& situation, uint32_t percent, Actions& actions) {
-  const Time now = situation.now;
+// The guest may lose no more, though what it has lost was no fair trial, and a fair one might have moved it. Devices
+// that regrow under a throttle would do so on any path.
+bool Convergence::throttle_was_wasted(const Situation& situation) const {
   const Limits& limits = situation.limits;
-  const Time counted_to = std::exchange(throttle_counted_to_, now);
-  guest_lost_ += scaled(std::clamp(throttle_ends_, counted_to, now) - counted_to, throttle_ / 100.0);
-  if (throttle_ == 0) lost_before_throttle_ = guest_lost_;
-
-  const Duration until_deadline = limits.deadline - situation.age;
-  const Duration left = std::min(limits.allowance_for_throttling() - limits.lost_earlier - guest_lost_, until_deadline);
-  if (left < Limits::kLeastThrottling) percent = 0;
-  const Duration lasts = percent == 0 ? Duration{} : std::min(scaled(left, 100.0 / percent), until_deadline);
-  const bool changed = std::exchange(throttle_, percent) != percent;
-  const bool end_moved = percent > 0 && std::chrono::abs(now + lasts - throttle_ends_) >= Limits::kLeastThrottling;
-  if (!changed && !end_moved) return;
-  throttle_ends_ = now + lasts;
-  vm::Command& command = actions.to_vm(attempt_);
-  command.set_throttle(percent);
-  command.set_throttle_for_us(to_us(lasts));
-  if (changed) actions.note("throttled", fmt::format("{}%", percent));
+  const bool was_interrupted = throttle_.was_interrupted() || limits.lost_earlier > Duration::zero();
+  if (!limits.throttle_is_spent || !was_interrupted || rounds_.throttling_failed()) return false;
+  const Duration most = limits.allowance_for_throttling() + limits.pause_budget;
+  if (!situation.cannot_be_made_to_fit())
+    return throttle_.regrowths_while_on() == 0 && situation.devices.longest_regrowth_load() < most;
+  const Rate rate = rounds_.last_failure() ? rounds_.last_failure()->rate() : situation.flow.pause_rate;
+  return std::max(rate.time_for(situation.copyable()), situation.devices.time_to_load_dirty()) < most;
 }
 
 std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) const {
@@ -231,14 +224,7 @@ std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) 
   const bool too_far = too_far_since_ && situation.now - *too_far_since_ >= situation.limits.deadline / 8;
   if ((too_far && situation.past_half_time()) || reserver_.nothing_could_fit(situation))
     return explain_pause_budget(situation);
-  if (stalled(situation)) {
-    cluster::Ending ending = explain_stall(situation);
-    if (throttle_met_silence_) {
-      *ending.mutable_failure()->mutable_detail() +=
-          "; some throttling was lost while the destination or the link was silent, so another migration may succeed";
-    }
-    return ending;
-  }
+  if (stalled(situation)) return explain_stall(situation);
   if (situation.age < last_moment(situation.limits)) return std::nullopt;
   if (reserver_.has_misfit() && !situation.could_fit(reserver_.pause_rate(situation)))
     return explain_pause_budget(situation);

@@ -6,6 +6,7 @@
 #include "migration/convergence/reserver.h"
 #include "migration/convergence/rounds.h"
 #include "migration/convergence/stall_detector.h"
+#include "migration/convergence/throttle.h"
 
 namespace baton::migration {
 
@@ -15,18 +16,23 @@ std::optional<cluster::Ending> refuse_slow_devices(const Situation& situation);
 
 class Convergence {
  public:
-  Convergence(AttemptNumber attempt, uint64_t seed) : attempt_(attempt), rounds_(attempt), reserver_(seed) {}
+  Convergence(AttemptNumber attempt, uint64_t seed, Duration tick)
+      : rounds_(attempt), reserver_(seed), throttle_(attempt, tick) {}
 
   // True when, answers aside, it is time to pause. `armed`: the store and the shared storage allow a pause.
   // `may_pause`: the source has nothing else to wait for either.
   bool advance(const Situation& situation, bool armed, bool may_pause, Demand& demand, Actions& actions);
   // It would throttle the guest, but that is of no use until the VM may pause. It does nothing more until then.
   bool awaits_arming() const { return awaits_arming_since_.has_value(); }
-  void on_pause_undone(Duration length) { guest_lost_ += length; }
+  void on_pause_undone(Duration length) { throttle_.on_pause_undone(length); }
   // Call instead of `advance` while the attempt has no link.
   void await_link(Time since, const Situation& situation, Actions& actions);
   void on_measured(Time now) { rounds_.on_measured(now); }
-  void on_pause(Time now) { gaps_.on_pause(now); }
+  void on_pause(Time now) {
+    gaps_.on_pause(now);
+    throttle_.on_pause();
+    has_paused_ = true;
+  }
 
   // The age at which an attempt gives up. Cleaning up takes a moment, and belongs inside the deadline.
   static Duration last_moment(const Limits& limits) {
@@ -38,13 +44,13 @@ class Convergence {
   std::string obstacle(const Situation& situation) const;
 
   bool out_of_remedies(const Limits& limits) const { return rounds_.out_of_remedies(limits); }
-  uint32_t throttle() const { return throttle_; }
+  uint32_t throttle() const { return throttle_.percent(); }
   // In this attempt, to throttling and to undone pauses.
-  Duration guest_lost() const { return guest_lost_; }
+  Duration guest_lost() const { return throttle_.guest_lost(); }
 
  private:
   void follow_limits(const Situation& situation);
-  bool waits_for_destination(const Situation& situation) const;
+  void watch_throttle(const Situation& situation, bool is_wanted);
   void idle(const Situation& situation, Actions& actions);
   void start_over_after_silence();
   void stand_by(Time since, const Situation& situation, Demand& demand, Actions& actions);
@@ -52,33 +58,26 @@ class Convergence {
   void watch_for_stall(const Situation& situation, bool converged);
   bool stalled(const Situation& situation) const;
   void watch_for_livelock(const Situation& situation, Demand& demand, Actions& actions);
-  void set_throttle(const Situation& situation, uint32_t percent, Actions& actions);
+  bool throttle_was_wasted(const Situation& situation) const;
   cluster::Ending explain_pause_budget(const Situation& situation) const;
   cluster::Ending explain_deadline(const Situation& situation) const;
   cluster::Ending explain_stall(const Situation& situation) const;
+  cluster::Ending describe_stall(const Situation& situation, const std::string& throttling) const;
 
-  AttemptNumber attempt_;
   Rounds rounds_;
   Reserver reserver_;
+  Throttle throttle_;
   Calming calming_;
   Gaps gaps_;
   StallDetector detector_;
   Limits last_limits_;
   bool first_round_out_ = false;
+  bool has_paused_ = false;
   bool livelock_is_likely_ = false;
   Time link_idle_since_{};
   std::optional<Time> too_far_since_;
   std::optional<Time> awaits_arming_since_;
   std::optional<Time> held_up_since_;
-
-  uint32_t throttle_ = 0;
-  Time throttle_counted_to_{};
-  // When the VM's process will lift it by itself.
-  Time throttle_ends_{};
-  Duration guest_lost_{};
-  // What that was when the throttle last went on.
-  Duration lost_before_throttle_{};
-  bool throttle_met_silence_ = false;
 };
 
 }  // namespace baton::migration

@@ -4,6 +4,7 @@
 #include "base/bit_rate.h"
 #include "migration/convergence/convergence.h"
 #include "migration/ending.h"
+#include "migration/warnings.h"
 
 namespace baton::migration {
 namespace {
@@ -45,6 +46,32 @@ std::string describe_throttling(const Limits& limits, bool tried) {
     return fmt::format("the guest may lose {} in all, which allows no more throttling", to_string(limits.allowance));
   }
   return limits.max_throttle_percent == 0 ? "throttling is not allowed" : "the allowed throttle is not enough";
+}
+
+// A pause may exceed a cap, but no round does. One that came nowhere near it was held back by something else.
+bool is_held_by_cap(const Flow& flow, const std::optional<Rounds::Result>& round) {
+  constexpr double kNearACap = 0.7;
+  if (!flow.cap.known()) return false;
+  return round ? round->rate().bytes_per_s >= kNearACap * flow.cap.bytes_per_s : flow.cap < flow.pause_rate;
+}
+
+// The guest's rate is not known, since a page that it writes again counts once. A round's figures are.
+std::string describe_rounds(const Situation& situation, const std::optional<Rounds::Result>& round) {
+  const Flow& flow = situation.flow;
+  std::string text = "the guest dirties its state as fast as it is sent";
+  if (round) {
+    text += fmt::format(": a round sent {} in {}, and left {}", to_string(round->sent), to_string(round->took),
+                        to_string(round->left));
+  }
+  if (is_held_by_cap(flow, round)) {
+    text += "; an operator's cap holds its host's migrations to " + to_string(flow.cap);
+  } else if (flow.cap.known() && round) {
+    text += fmt::format("; the network or a lack of CPU kept that below its host's cap of {}", to_string(flow.cap));
+  }
+  return text +
+         fmt::format("; the {} that is left would take a pause of {}, and the budget is {}, less a fifth to spare",
+                     to_string(situation.left()), to_string(situation.cautious_pause()),
+                     to_string(situation.limits.pause_budget));
 }
 
 }  // namespace
@@ -100,6 +127,8 @@ cluster::Ending Convergence::explain_pause_budget(const Situation& situation) co
   }
   const Duration own_time = situation.stop_and_resume() - Situation::kWakeUps + situation.devices.time_to_load_final();
   const std::string own = own_time < 1ms ? "" : fmt::format(" and {} of the devices' own time", to_string(own_time));
+  const bool may_be_the_cap = situation.flow.cap.known() && rate.bytes_per_s < 2 * situation.flow.cap.bytes_per_s;
+  const char* of_cap = may_be_the_cap ? "; or raise its host's cap, under which the link cannot be measured well" : "";
   return blaming(
       failed_ending(
           v1::REASON_PAUSE_BUDGET, Retry::kUseless,
@@ -107,7 +136,7 @@ cluster::Ending Convergence::explain_pause_budget(const Situation& situation) co
                       "would take {}, and the budget is {}, less a fifth to spare",
                       to_string(fixed), to_string(rate), to_string(situation.flow.round_trip), own, to_string(pause),
                       to_string(situation.limits.pause_budget)),
-          fmt::format("allow a pause of {}, or use a faster link", to_string(scaled(pause, 1.5)))),
+          fmt::format("allow a pause of {}, or use a faster link{}", to_string(scaled(pause, 1.5)), of_cap)),
       largest);
 }
 
@@ -128,8 +157,21 @@ cluster::Ending Convergence::explain_deadline(const Situation& situation) const 
 }
 
 cluster::Ending Convergence::explain_stall(const Situation& situation) const {
-  const bool tried = calming_.useless() || rounds_.throttling_failed();
-  const std::string throttling = describe_throttling(situation.limits, tried);
+  if (!throttle_was_wasted(situation)) {
+    const bool tried = calming_.useless() || rounds_.throttling_failed();
+    return describe_stall(situation, describe_throttling(situation.limits, tried));
+  }
+  cluster::Ending ending = describe_stall(
+      situation, fmt::format("a fault or a wait interrupted its throttling, and it may lose only {} in all, so another "
+                             "migration may succeed",
+                             to_string(situation.limits.allowance)));
+  ending.mutable_failure()->set_reason(v1::REASON_THROTTLE_WASTED);
+  ending.mutable_failure()->set_advice(
+      "migrate it again, as a drain does by itself; or allow a larger --max-guest-loss");
+  return ending;
+}
+
+cluster::Ending Convergence::describe_stall(const Situation& situation, const std::string& throttling) const {
   const std::string_view more = situation.limits.throttle_is_spent ? "a larger --max-guest-loss" : "more throttling";
   if (situation.cannot_be_made_to_fit() && situation.load_is_the_limit()) {
     return failed_ending(
@@ -141,17 +183,13 @@ cluster::Ending Convergence::explain_stall(const Situation& situation) const {
   }
   const auto regrowing = situation.devices.regrown_since(situation.now - detector_.stagnant());
   if (regrowing.empty() || situation.cannot_be_made_to_fit()) {
-    // A pause may exceed a cap, but no round does.
     const Flow& flow = situation.flow;
-    const bool capped = flow.cap.known() && flow.cap < flow.pause_rate;
-    const std::string limit = capped ? "an operator's cap holds its host's migrations to " + to_string(flow.cap)
-                                     : "the link carries " + to_string(flow.pause_rate);
+    const bool capped = is_held_by_cap(flow, rounds_.last_failure());
+    const Constraint other = flow.constraint == Constraint::kCap ? Constraint::kNetwork : flow.constraint;
     return failed_ending(
-        v1::REASON_STALLED, Retry::kUseless,
-        fmt::format("the guest dirties at least {} and {}, so {} is always left; {}", to_string(rounds_.dirty_rate()),
-                    limit, to_string(situation.left()), throttling),
+        v1::REASON_STALLED, Retry::kUseless, describe_rounds(situation, rounds_.last_failure()) + "; " + throttling,
         fmt::format("allow a pause of {} or {}, or {}", to_string(scaled(situation.predicted_pause(), 1.5)), more,
-                    remedy_for(capped ? Constraint::kCap : flow.constraint)));
+                    remedy_for(capped ? Constraint::kCap : other)));
   }
   const Duration interval =
       calming_.interval() > Duration::zero() ? calming_.interval() : situation.age / situation.devices.regrowths();
@@ -174,8 +212,9 @@ std::string Convergence::obstacle(const Situation& situation) const {
     return fmt::format("the VM's process on the source has yet to answer, with {} left", left);
   }
   if (livelock_is_likely_) {
-    return fmt::format("it is probably livelocked, with no progress for {}: {}", to_string(detector_.stagnant()),
-                       explain_stall(situation).failure().detail());
+    const v1::Failure stall = explain_stall(situation).failure();
+    return fmt::format("{}, with no progress for {}: {}{}{}", kProbablyLivelocked, to_string(detector_.stagnant()),
+                       stall.detail(), kWhatWouldHelp, stall.advice());
   }
   if (rounds_.awaits_quiet_phase()) {
     return fmt::format("the guest writes faster than the link carries; waiting for it to rest, with {} left", left);

@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "base/check.h"
+
 namespace baton::migration {
 namespace {
 
@@ -16,6 +18,11 @@ constexpr uint32_t kFailuresBeforeThrottling = 2;
 // A round that leaves more than this share of its own size has failed.
 constexpr double kFailingYield = 0.85;
 constexpr uint32_t kNearMissesBeforeAimingLower = 8;
+// To get a turn, and clear the path for it.
+constexpr Duration kTimeToPause = 60ms;
+// A path has recovered once a round has this share of the earlier rate. After a few, it is taken to have changed.
+constexpr double kRecovered = 0.85;
+constexpr uint32_t kMostProbes = 4;
 // A cap that rises by less is no new chance.
 constexpr double kRiseOfACap = 1.25;
 
@@ -41,7 +48,7 @@ bool Rounds::advance(const Situation& situation, Demand& demand, Actions& action
   if (round_ && !round_->landed) {
     if (!landed) {
       watch_round(situation, actions);
-      return false;
+      return !loading && is_last_chance(situation);
     }
     round_->landed = true;
     measured_at_ = {};
@@ -67,6 +74,12 @@ bool Rounds::advance(const Situation& situation, Demand& demand, Actions& action
 void Rounds::on_measured(Time now) {
   measuring_ = false;
   measured_at_ = now;
+}
+
+void Rounds::on_throttle_lifted(const Situation& situation) {
+  if (throttle_ == 0 || !last_failure_) return;
+  const Duration left = situation.limits.allowance_for_throttling() - situation.guest_lost;
+  if (left < 3 * last_failure_->rate().time_for(last_failure_->left)) probes_left_ = kMostProbes;
 }
 
 // Rounds that failed under a cap say nothing of a higher one. Nor does the round that the change falls in.
@@ -96,6 +109,15 @@ void Rounds::watch_round(const Situation& situation, Actions& actions) {
   }
 }
 
+// The throttle will not last the round, and the guest would then undo it. The second check of the gate has fresh
+// figures.
+bool Rounds::is_last_chance(const Situation& situation) const {
+  const Duration left = situation.limits.allowance_for_throttling() - situation.guest_lost;
+  const bool runs_out =
+      link_is_no_remedy() && (throttle() > 0 || situation.limits.throttle_is_spent) && left < kTimeToPause;
+  return runs_out && situation.fits() && situation.devices.unbelievable().empty();
+}
+
 bool Rounds::needs_fresh_figures(const Situation& situation) const {
   if (situation.devices.all().empty()) return false;
   const bool could_pause = situation.devices.waiting().empty() && situation.fits();
@@ -109,8 +131,15 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   // The first round waits its turn behind other VMs, so its length and its yield mean nothing.
   if (situation.flow.round == 1) return;
   last_round_took_ = situation.now - round.began;
-  dirty_rate_ = Rate::of(left_after_round_, last_round_took_);
   const double yield = left_after_round_.real() / std::max(round.size.real(), 1.0);
+  const Result result{situation.flow.sent - round.sent_before, last_round_took_, left_after_round_};
+  if (probes_left_ > 0) {
+    BATON_CHECK(last_failure_);
+    const bool recovered = result.rate().bytes_per_s >= kRecovered * last_failure_->rate().bytes_per_s;
+    if (round.undisturbed) probes_left_ = recovered ? 0 : probes_left_ - 1;
+    return;
+  }
+  if (yield > kFailingYield && round.undisturbed) last_failure_ = result;
   outwritten_ |= yield >= 0.75 && situation.is_heavy(left_after_round_);
   // Until the guest has been given the whole link, nothing says that its rounds cannot shrink.
   shrinking_ = yield < 0.75 || (needs_whole_link(situation) && !round.had_reservation);

@@ -9,6 +9,16 @@ namespace baton::migration {
 
 class Rounds {
  public:
+  // What a later round than the first achieved.
+  struct Result {
+    Bytes sent;
+    Duration took{};
+    // What the guest had dirtied meanwhile.
+    Bytes left;
+
+    Rate rate() const { return Rate::of(sent, took); }
+  };
+
   explicit Rounds(AttemptNumber attempt) : attempt_(attempt) {}
 
   // Raises `demand.round`, or queries the devices, as needed. True when more precopy would not pay, and the rest
@@ -25,6 +35,16 @@ class Rounds {
     throttling_failed_ = false;
   }
 
+  // The round that is under way says nothing of what throttling can do, and neither do those before it.
+  void on_throttle_interrupted() {
+    rounds_at_ceiling_ = 0;
+    if (round_) round_->had_reservation = round_->undisturbed = false;
+  }
+
+  // It was lifted for a wait. If there is too little left to waste any more, a whole round must first show that the
+  // path has recovered.
+  void on_throttle_lifted(const Situation& situation);
+
   // The guest outwrites an ordinary share, so there are no more rounds without a reservation.
   bool wants_reservation(const Situation& situation) const;
   // True once, after a round has failed even so: somebody else may have had a reservation too.
@@ -37,13 +57,13 @@ class Rounds {
   Bytes irreducible(const Situation& situation) const;
 
   // The share of its time, in percent, that the guest must lose for the rounds to shrink.
-  uint32_t throttle() const { return throttle_; }
+  uint32_t throttle() const { return probes_left_ > 0 ? 0 : throttle_; }
   bool throttling_failed() const { return throttling_failed_; }
   // Rounds have failed to shrink with the link to themselves; and also with all the throttling that is allowed.
   bool link_is_no_remedy() const;
   bool out_of_remedies(const Limits& limits) const;
-  // What the guest was writing in the last round.
-  Rate dirty_rate() const { return dirty_rate_; }
+  // The last round that failed to shrink what is left, if any has.
+  const std::optional<Result>& last_failure() const { return last_failure_; }
 
  private:
   struct Round {
@@ -54,10 +74,13 @@ class Rounds {
     // How long the destination's devices were expected to take over it.
     Duration load{};
     bool landed = false;
+    // It was sent at the path's own pace, with no wait for a fault to pass.
+    bool undisturbed = true;
   };
 
   void follow_cap(const Flow& flow);
   void watch_round(const Situation& situation, Actions& actions);
+  bool is_last_chance(const Situation& situation) const;
   bool needs_fresh_figures(const Situation& situation) const;
   void judge_round(const Situation& situation, Actions& actions);
   void escalate(const Situation& situation, Actions& actions);
@@ -77,7 +100,7 @@ class Rounds {
   // How often the rest has fitted, and then stopped fitting before the pause.
   bool fitted_ = false;
   uint32_t near_misses_ = 0;
-  Rate dirty_rate_;
+  std::optional<Result> last_failure_;
 
   bool gaps_are_short_ = false;
   bool measuring_ = false;
@@ -98,6 +121,8 @@ class Rounds {
   Time unreserved_at_{};
   Time rest_until_{};
   uint32_t throttle_ = 0;
+  // How many more rounds it may wait for one that is as fast as before.
+  uint32_t probes_left_ = 0;
   uint32_t rounds_at_ceiling_ = 0;
   bool throttling_failed_ = false;
 };

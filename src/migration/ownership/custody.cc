@@ -306,6 +306,7 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   if (kind == Change::CLAIM) journal_.on_claim(change);
   if (kind == Change::CLAIM && destination_) {
     change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));
+    change.mutable_ending()->set_claimed_guest_lost_us(to_us(destination_->guest_lost()));
     change.mutable_ending()->set_longest_possible_pause_us(to_us(destination_->longest_possible_pause()));
   }
   const bool may_fail_it = kind == Change::CLOSE || kind == Change::ASK || kind == Change::REFUSE;
@@ -316,6 +317,7 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   } else if (kind == Change::RELEASE && attempt == found_pause_.attempt && found_pause_.length > 0s) {
     v1::Tally& tally = *change.mutable_ending()->mutable_tally() = record().ending().tally();
     tally.set_pause_us(to_us(found_pause_.length));
+    tally.set_guest_lost_us(std::max(tally.guest_lost_us(), record().ending().claimed_guest_lost_us()));
   }
   if (may_fail_it && !change.ending().has_failure()) {
     const bool lost_process = kind == Change::ASK && host_.run.is(record().attempt().source_run());

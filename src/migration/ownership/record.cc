@@ -99,6 +99,7 @@ void note_running(VmRecord& record, RunNumber run, const Change& change) {
 Ending with_pause_of(const Ending& claimed) {
   Ending ending;
   ending.set_destination_pause_us(claimed.destination_pause_us());
+  ending.set_claimed_guest_lost_us(claimed.claimed_guest_lost_us());
   ending.set_longest_possible_pause_us(claimed.longest_possible_pause_us());
   return ending;
 }
@@ -136,7 +137,9 @@ void fall_back_on_destinations_pause(VmRecord& record) {
   const uint64_t of_source = ending.tally().pause_us();
   if (ending.destination_pause_us() == 0 || (of_source != 0 && of_source <= ending.longest_possible_pause_us())) return;
   if (has_leftover(record, HostName{ending.source()})) return;
-  record.mutable_ending()->mutable_tally()->set_pause_us(ending.destination_pause_us());
+  v1::Tally& tally = *record.mutable_ending()->mutable_tally();
+  tally.set_pause_us(ending.destination_pause_us());
+  tally.set_guest_lost_us(std::max(tally.guest_lost_us(), ending.claimed_guest_lost_us()));
 }
 
 bool release(VmRecord& record, const HostName& host, const Change& change) {

@@ -76,6 +76,10 @@ class Destination {
   bool awaits_quiet() const { return turn_ && turn_->held_until != kNever; }
   // Once the VM runs: how long it was paused, but for the trip of the source's `Finish`.
   Duration pause() const { return pause_.value_or(Duration{}); }
+  // Before that pause, by its source's word. No migration lasts long enough for more.
+  Duration guest_lost() const {
+    return finish_ ? from_us(std::min(finish_->guest_lost_us(), to_us(168h))) : Duration{};
+  }
   Duration longest_possible_pause() const { return pause() + largest_budget_; }
   bool was_probed() const { return probed_; }
   bool claims_first() const { return claims_first_; }

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include <functional>
 #include <numeric>
 
 #include "hypervisor/backends.h"
@@ -10,6 +11,7 @@
 #include "hypervisor/shape.h"
 #include "migration/allowance.h"
 #include "migration/ending.h"
+#include "migration/warnings.h"
 
 namespace baton::migration {
 namespace {
@@ -43,7 +45,7 @@ Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queu
       settings_(record.attempt().settings()),
       limits_(limits_of(settings_)),
       devices_(record.spec()),
-      convergence_(attempt_, host.seed + std::hash<std::string>{}(migration_)) {
+      convergence_(attempt_, host.seed + std::hash<std::string>{}(migration_), host.tick) {
   receiver_.set_host(destination_.value);
   receiver_.set_run(record.attempt().destination_run());
   receiver_.set_vm_id(record.id());
@@ -108,8 +110,11 @@ void Source::on_transfer_resumed(Time now, const peer::Resumed& resumed, Actions
   const bool landed_more = std::exchange(landed_at_resume_, landed) < landed;
   fruitless_links_ = sent_more && !landed_more ? fruitless_links_ + 1 : 0;
   if (fruitless_links_ == kMaxFruitlessLinks) {
-    return end_for_lost_link(
-        fmt::format("{}; {} links in a row carried no state", interruption_->why, fruitless_links_), actions);
+    abandoned_ = true;
+    cluster::Ending ending = blocked_path();
+    *ending.mutable_failure()->mutable_detail() +=
+        fmt::format("; {} links in a row carried no state", fruitless_links_);
+    return end(std::move(ending), actions);
   }
   actions.note("transfer_resumed", "after " + to_string(now - interruption_->since));
   interruption_.reset();
@@ -117,10 +122,14 @@ void Source::on_transfer_resumed(Time now, const peer::Resumed& resumed, Actions
 
 void Source::end_for_lost_link(const std::string& why, Actions& actions) {
   abandoned_ = true;
-  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
-                    fmt::format("the link to {} went down: {}", destination_.value, why),
-                    "check that host and the network to it"),
-      actions);
+  const std::string down = fmt::format("the link to {} went down: {}", destination_.value, why);
+  cluster::Ending ending =
+      failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, down, "check that host and the network to it");
+  if (path_is_blocked_) {
+    ending = blocked_path();
+    *ending.mutable_failure()->mutable_detail() += "; then " + down;
+  }
+  end(std::move(ending), actions);
 }
 
 void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
@@ -296,6 +305,13 @@ void Source::on_trouble(const vm::Event& event, Actions& actions) {
     return end(std::move(ending), actions);
   }
   const std::vector<uint32_t> devices(event.faulty_devices().begin(), event.faulty_devices().end());
+  if (event.has_hung() && std::ranges::any_of(devices, std::bind_front(&Source::is_qemus_stream, this))) {
+    return end(failed_ending(v1::REASON_DEVICE, Retry::kUseless, "on the source, the guest's QEMU hung",
+                             fmt::format("check that process on {} and its storage, and migrate once it answers; or "
+                                         "start another with `baton vm restart`",
+                                         host_.name.value)),
+               actions);
+  }
   const std::string what = event.has_hung() ? name_devices(devices) + " hung" : event.failed();
   cluster::Ending ending = failed_ending(
       devices.empty() ? v1::REASON_PEER_LOST : v1::REASON_DEVICE, event.has_hung() ? Retry::kUseless : Retry::kMayHelp,
@@ -393,6 +409,9 @@ void Source::end(cluster::Ending ending, Actions& actions) {
   demand_ = {};
   *ending.mutable_settings() = settings_;
   v1::Failure& failure = *ending.mutable_failure();
+  // The devices are in order.
+  if (!failure.devices().empty() && is_qemus_stream(*failure.devices().rbegin()))
+    failure.mutable_devices()->RemoveLast();
   if (limits_.allowance <= operators_budget_ && failure.advice().starts_with("allow a ") &&
       failure.reason() != v1::REASON_DEADLINE) {
     *failure.mutable_detail() +=
@@ -439,6 +458,7 @@ v1::Progress Source::report(Time now) {
                      : stage_ == Stage::kGranted ? v1::PHASE_HANDOVER
                                                  : v1::PHASE_CLEANUP);
   progress.set_waiting_for(waiting_for(situation));
+  progress.set_path_is_blocked(path_is_blocked_ && stage_ == Stage::kPrecopy);
   progress.set_total_bytes(state_size_.count());
   // Nothing has been counted until the first round, and an attempt may end without one.
   progress.set_left_bytes((flow_.round == 0 ? state_size_ : situation.left()).count());
@@ -459,6 +479,12 @@ v1::Progress Source::report(Time now) {
     entry.set_loading_for_us(to_us(device.loading_for(now)));
   }
   if (readiness_) readiness_->report(progress);
+  if (is_real_guest_) {
+    progress.mutable_devices()->RemoveLast();
+    auto& events = *progress.mutable_events();
+    const auto is_of_stream = [this](const v1::DeviceEvent& event) { return is_qemus_stream(event.device()); };
+    events.erase(std::remove_if(events.begin(), events.end(), is_of_stream), events.end());
+  }
   return progress;
 }
 
@@ -469,6 +495,7 @@ std::string Source::waiting_for(const Situation& situation) const {
   if (stage_ > Stage::kGranted) return "cleaning up on the source";
   if (granted()) return fmt::format("waiting for {} to record whether it runs the VM", destination_.value);
   if (stage_ > Stage::kPrecopy) return "the VM is paused, and its last state is on its way";
+  if (path_is_blocked_) return describe_blocked_path() + kWhatWouldHelp + blocked_path().failure().advice();
   if (interrupted()) {
     return fmt::format("waiting for a new link to {}, to resume the transfer: {}", destination_.value,
                        interruption_->why);

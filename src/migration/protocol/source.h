@@ -102,6 +102,8 @@ class Source {
   };
 
   Situation situation(Time now) const;
+  // It travels as a real guest's last device, but is none that an operator knows of.
+  bool is_qemus_stream(uint32_t device) const { return is_real_guest_ && device + 1 == devices_.all().size(); }
   bool streaming() const { return stage_ > Stage::kStarting && stage_ < Stage::kGranted; }
   bool waits_for_process() const {
     return stage_ == Stage::kStarting || (stage_ >= Stage::kPausing && stage_ <= Stage::kGivingUp);
@@ -143,6 +145,8 @@ class Source {
   Time repeat_grant(Time now, Actions& actions);
 
   std::string describe_slow_claim() const;
+  std::string describe_blocked_path() const;
+  cluster::Ending blocked_path() const;
   void give_turn_back(Actions& actions);
   void end(cluster::Ending ending, Actions& actions);
   void end_for_lost_link(const std::string& why, Actions& actions);
@@ -203,6 +207,8 @@ class Source {
   Bytes sent_at_resume_;
   uint64_t landed_at_resume_ = 0;
   uint32_t fruitless_links_ = 0;
+  // See Flow. It holds from link to link, until some state arrives.
+  bool path_is_blocked_ = false;
 
   // For offers, and then for grants.
   Time repeat_at_{};

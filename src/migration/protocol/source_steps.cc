@@ -2,6 +2,7 @@
 // guest is paused, and in check_again(), once no device can regrow.
 #include <fmt/core.h>
 
+#include "base/check.h"
 #include "migration/allowance.h"
 #include "migration/ending.h"
 #include "migration/protocol/source.h"
@@ -50,8 +51,12 @@ Time Source::advance(Time now, const Flow& flow, Actions& actions) {
   if (interrupted() || flow.destination_is_held_up) devices_.on_silence(now);
   if (interrupted()) return await_link(situation(now), actions);
   if (streaming()) {
+    if (flow.arrived > flow_.arrived) path_is_blocked_ = false;
+    if (flow.path_is_blocked && !std::exchange(path_is_blocked_, true))
+      actions.note("path_blocked", describe_blocked_path());
     flow_ = flow;
-    tally_.set_sent_bytes(flow.sent.count());
+    // Bytes in a socket's buffer are no progress. A destination that has prepared the VM has had all that was sent.
+    tally_.set_sent_bytes((stage_ >= Stage::kGivingUp ? flow.sent : flow.arrived).count());
   }
   keep_time(now, actions);
   const Time next_step = take_step(now, actions);
@@ -188,6 +193,7 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
                             fmt::format("time ran out after {}: {}", to_string(situation.age), describe_slow_claim()),
                             "check that host's mount of the shared storage, or allow a longer pause");
   }
+  if (is_late && path_is_blocked_) verdict = blocked_path();
   if (verdict) {
     end(std::move(*verdict), actions);
     return kNever;
@@ -205,7 +211,8 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
   const bool gate_open = all_else_ready && readiness_->open();
   const bool waits_for_link = flow_.held_back && flow_.round == 1 && demand_.reservation_ticket == 0;
   const bool waits_for_first_load = !devices_.expected_wait(situation.now) && flow_.round_landed;
-  const bool waits = !gate_open && (waits_for_link || waits_for_first_load);
+  // A throttle's lease must be renewed at every tick.
+  const bool waits = !gate_open && convergence_.throttle() == 0 && (waits_for_link || waits_for_first_load);
   return std::min(waits ? host_.next_tick(situation.now, kTicksWhileWaiting) : next_tick,
                   take_turn(situation, gate_open, actions));
 }
@@ -297,6 +304,8 @@ bool Source::postpone_for_late_hosts(const Situation& situation) {
 }
 
 void Source::pause(const Situation& situation, Actions& actions) {
+  BATON_CHECK(stage_ == Stage::kPrecopy && turn_ && turn_->granted_at);
+  BATON_CHECK(guest_lost() < limits_.allowance);
   stage_ = Stage::kPausing;
   paused_at_ = situation.now;
   pause_uncounted_ = true;
@@ -336,6 +345,17 @@ Duration Source::margin_for_a_stall(const Situation& situation) const {
 std::string Source::describe_slow_claim() const {
   return fmt::format("{} takes {} to write a claim to the shared storage, which a pause of {} has no time for",
                      destination_.value, to_string(claim_time_), to_string(limits_.pause_budget));
+}
+
+std::string Source::describe_blocked_path() const {
+  return fmt::format("{} answers pings, but no state reaches it, so the path may drop large packets",
+                     destination_.value);
+}
+
+cluster::Ending Source::blocked_path() const {
+  return failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, describe_blocked_path(),
+                       fmt::format("check the MTU of the path from {} to {}, and any firewall on it", host_.name.value,
+                                   destination_.value));
 }
 
 void Source::give_turn_back(Actions& actions) {
@@ -385,12 +405,14 @@ void Source::finish(Time now, Actions& actions) {
   *finish.mutable_seal() = stopped_->seal();
   finish.set_machine_state(stopped_->machine_state());
   finish.set_paused_for_us(to_us(now - paused_at_));
+  finish.set_guest_lost_us(tally().guest_lost_us());
   finish.set_memory_chunks(flow_.memory_chunks);
   for (const DeviceWatch::Device& device : devices_.all()) finish.add_stream_ends(device.offset);
 }
 
 // One lost packet costs TCP 200 ms unless another follows it.
 Time Source::repeat_grant(Time now, Actions& actions) {
+  BATON_CHECK(stopped_ && !ending_);
   if (abandoned_ || destination_runs_) return now + host_.tick;
   if (now >= repeat_at_) {
     *actions.to_peer(attempt_, /*twice=*/true).mutable_grant() = stopped_->seal();

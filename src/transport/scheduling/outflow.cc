@@ -75,6 +75,8 @@ bool Outflow::on_resumed(const peer::Resumed& resumed) {
 }
 
 void Outflow::count_as_landed(const peer::Chunk& chunk) {
+  arrived_ += Bytes{chunk.bytes()};
+  in_flight_ -= Bytes{chunk.bytes()};
   if (chunk.has_device()) {
     streams_[chunk.device()].landed += chunk.bytes();
   } else if (--memory_in_flight_ == 0 && round_ < demand_.round) {
@@ -153,11 +155,6 @@ uint64_t Outflow::sendable(const Stream& stream, Scope scope) const {
   return end - std::min(end, stream.sent);
 }
 
-bool Outflow::has_bytes_in_flight() const {
-  return memory_in_flight_ > 0 ||
-         std::ranges::any_of(streams_, [](const Stream& stream) { return stream.landed < stream.sent; });
-}
-
 void Outflow::watch_reads(Time now, Duration patience) {
   if (reads_out_ == 0 || read_is_overdue_) return;
   unanswered_since_ = unanswered_since_.value_or(now);
@@ -211,6 +208,7 @@ bool Outflow::next_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
     }
   }
   sent_ += Bytes{chunk.bytes()};
+  in_flight_ += Bytes{chunk.bytes()};
   begun_ |= scope == Scope::kEverything;
   refresh();
   return chunk.bytes() > 0;
@@ -258,6 +256,7 @@ void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
   sample_writes(now, 2 * tick);
   flow.writes = writes_;
   flow.sent = sent_;
+  flow.arrived = arrived_;
   flow.memory_chunks = memory_chunks_;
 }
 

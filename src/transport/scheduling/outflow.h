@@ -55,7 +55,7 @@ class Outflow {
   bool begun() const { return begun_; }
   Bytes round_left() const;
   Bytes sent() const { return sent_; }
-  bool has_bytes_in_flight() const;
+  bool has_bytes_in_flight() const { return !in_flight_.none(); }
   // It has sent its initial state several times over without once catching up with it, or many times over in all.
   bool flooding() const { return flooding_; }
   // Call after `on_devices`. See losing_ground.h.
@@ -123,6 +123,8 @@ class Outflow {
   // Of all streams.
   Bytes unread_;
   Bytes sent_;
+  Bytes arrived_;
+  Bytes in_flight_;
   Bytes initial_sent_;
   // What that was when it last had no initial state to send.
   Bytes initial_when_caught_up_;

@@ -184,10 +184,13 @@ Duration Path::round_trip() const {
   return std::clamp(pongs_[0], std::min(pongs_[1], pongs_[2]), std::max(pongs_[1], pongs_[2]));
 }
 
-bool Path::awaits_chunk_sent_before(Time time) const {
-  return std::ranges::any_of(channels_, [&](const ChannelState& channel) {
-    return channel.received > 0 && !channel.chunks.empty() && channel.chunks.front().sent_at < time;
-  });
+Time Path::unanswered_since() const {
+  Time oldest = kNever;
+  for (const ChannelState& channel : channels_) {
+    const bool is_open = channel.received > 0 || &channel == &channels_.front();
+    if (is_open && !channel.chunks.empty()) oldest = std::min(oldest, channel.chunks.front().sent_at);
+  }
+  return std::max(oldest, received_at_);
 }
 
 bool Path::lagging(Time now) const {

@@ -100,8 +100,9 @@ class Path {
   void on_pong(Duration trip, Duration on_return);
 
   Bytes in_flight() const { return in_flight_; }
-  // A channel that has yet to open does not count, since no state waits for it.
-  bool awaits_chunk_sent_before(Time time) const;
+  Bytes delivered() const { return delivered_; }
+  // Since when it has had chunks in flight, and none has arrived. A channel that is being opened does not count.
+  Time unanswered_since() const;
   // Its oldest chunk is long overdue, so nothing else should wait for it.
   bool lagging(Time now) const;
   // While it was busy, without a reservation.

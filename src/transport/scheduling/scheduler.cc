@@ -37,6 +37,8 @@ constexpr int kLongTrip = 8;
 constexpr int kPingInPauseEvery = 5;
 // By default the first of these is then 100 ms old, or two round trips. A host that is only busy answers sooner.
 constexpr uint32_t kQuestionsToHoldUp = 5;
+// TCP has by then sent a lost packet three times more. A queue that held a chunk up for so long would hold pings too.
+constexpr Duration kBlockedAfter = 1500ms;
 
 migration::Constraint constraint_of(const cluster::Traffic& traffic) {
   using enum migration::Constraint;
@@ -167,8 +169,13 @@ bool Scheduler::on_received(Time now, LinkId link, const peer::Received& receive
     Outflow& outflow = entry->outflow;
     if (!chunk.padding) outflow.on_landed(received.channel());
     if (chunk.reserved && uses_reservation(*entry)) {
-      const bool at_full_speed = now - chunk.sent_at > path.planned_trip() || cap_.open_at() > chunk.sent_at;
-      reservation_.on_delivered(now, chunk.sent_at, chunk.bytes, path.idle_trip(), at_full_speed);
+      const bool met_cap = cap_.open_at() > chunk.sent_at;
+      const bool at_full_speed = now - chunk.sent_at > path.planned_trip() || met_cap;
+      // A cap leaves the link idle between chunks. On a long path one is in flight all the same, which is not its work.
+      const bool past_cap = met_cap && outflow.demand().measures_past_cap;
+      const Duration trip = past_cap ? std::min(path.least_trip(), now - chunk.sent_at) : Duration{};
+      const Time busy_since = chunk.sent_at + std::max(trip - tuning_.slack, Duration::zero());
+      reservation_.on_delivered(now, busy_since, chunk.bytes, path.idle_trip(), at_full_speed);
       if (const auto rate = reservation_.measured()) routes_.at(link).reserved_rate = *rate;
     }
     if (outflow.demand().to_the_end || chunk.reserved || !outflow.has_work(Scope::kEverything)) {
@@ -220,6 +227,7 @@ void Scheduler::on_quiet(Time now, LinkId link, const peer::Quiet& quiet) {
 void Scheduler::on_pong(Time now, LinkId link, Time pinged_at, const peer::Ping& pong) {
   if (pong.stamp() == 0) return on_destinations_answer(now, link, pong);
   Route& route = routes_.at(link);
+  route.answered_ping_at = pinged_at;
   // It has timed the silence, and not the path.
   if (pinged_at < route.silence_ended_at) return;
   Path& path = route.path;
@@ -285,16 +293,16 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.sure_rate = Rate{std::max(flow.ordinary_rate.bytes_per_s / 1.25, alike ? worth.bytes_per_s / 1.5 : 0)};
   flow.best_rate = std::max({meter_.best(), link, worth});
   flow.path_rate = path.rate();
+  flow.path_arrived = path.delivered();
+  flow.path_in_flight = path.in_flight();
   flow.round_trip = path.round_trip();
   flow.distance = std::min(entry->route->distance, flow.round_trip);
   flow.return_queue = std::clamp(path.return_queue(), Duration::zero(), entry->route->queue());
   flow.latest_trip = path.latest_trip();
   flow.held_back = entry->held_back;
   flow.kept_quiet = entry->held_back && entry->kept_quiet;
-  // Each connection backs off by itself, so a channel may stay silent for as long again after the answers are back.
-  const bool channel_is_silent = path.awaits_chunk_sent_before(entry->route->silence_ended_at);
-  flow.destination_is_held_up =
-      entry->questions >= kQuestionsToHoldUp || (entry->outflow.demand().watches_destination && channel_is_silent);
+  flow.destination_is_held_up = entry->questions >= kQuestionsToHoldUp;
+  flow.path_is_blocked = entry->route->answered_ping_at - kBlockedAfter >= path.unanswered_since();
   flow.path_failed_a_pause = entry->route->failed_a_pause;
   flow.host_rate = rate();
   flow.cap = cap_.rate();
@@ -317,6 +325,12 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
 }
 
 Time Scheduler::pump(Time now, bool controller_listens, Duration lateness) {
+  // Its part of its rack's cap may now go to another host.
+  if (!controller_listens && allowance_.fallback_cap_bytes_per_s() != 0) {
+    allowance_.set_cap_bytes_per_s(allowance_.fallback_cap_bytes_per_s());
+    allowance_.clear_fallback_cap_bytes_per_s();
+    cap_.set(now, Rate{static_cast<double>(allowance_.cap_bytes_per_s())});
+  }
   controller_listens_ = controller_listens;
   lateness_ = lateness;
   if (!entries_.empty() && contention_.review_is_due(now)) review_contention(now);

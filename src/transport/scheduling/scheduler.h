@@ -42,7 +42,7 @@ class Scheduler {
   void ping(Time now, LinkId link);
   void on_pong(Time now, LinkId link, Time pinged_at, const peer::Ping& pong);
   void on_quiet(Time now, LinkId link, const peer::Quiet& quiet);
-  // The last allowance holds until the next, however long that takes.
+  // The last allowance holds until the next, however long that takes. Only its cap falls, if the controller is lost.
   void on_heartbeat(Time now, const cluster::ControllerHeartbeat& heartbeat);
 
   // Sends and reads whatever is due. Call after anything has changed, and at the time that it returns.
@@ -73,6 +73,8 @@ class Scheduler {
     // Its peer understands peer::Chunk.number.
     bool takes_repeats = false;
     Time pinged_at{};
+    // When the last ping that has been answered was sent.
+    Time answered_ping_at{};
     // See watch_destinations.
     Time next_question{};
     uint32_t unanswered_questions = 0;

@@ -1,6 +1,5 @@
 // What a cap may hold up. The bound on an easy VM's migration grows under one only by what other VMs had to send.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/simulator/scenarios/stage.h"
 #include "tests/support/text_format.h"
@@ -53,9 +52,37 @@ TEST(Cap, IsNotTakenForTheRateOfADistantLink) {
   EXPECT_EQ(stage.world.log.violation(), std::nullopt);
   ASSERT_THAT(stage.world.records.migrations, testing::SizeIs(1));
   const v1::Migration& migration = stage.world.records.migrations.begin()->second;
-  EXPECT_EQ(migration.failure().reason(), v1::REASON_PAUSE_BUDGET) << migration.failure().detail();
-  // Expected to fail: the bug is open (journal/bugs/cap-is-taken-for-a-distant-links-rate.md).
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(migration.state(), v1::Migration::COMPLETED), "migration.state()");
+  EXPECT_EQ(migration.state(), v1::Migration::COMPLETED) << migration.failure().detail();
+}
+
+TEST(Cap, OfARackFallsToAnEqualPartOnAHostWithNoController) {
+  constexpr Rate kCap{8e6};
+  Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
+  scenario.fleet.hosts.resize(4, {.link = Rate{50e6}});
+  scenario.add_vm(host_name(0), 200_MiB);
+  Stage stage(scenario, /*seed=*/1);
+  World& world = stage.world;
+  auto request = parse<v1::SetRackBandwidthRequest>("racks: 'rack-0'");
+  request.mutable_bandwidth()->set_cap_bytes_per_s(kCap.in(1s).count());
+  Client client(world, "capper");
+  client.change(&control::Api::set_rack_bandwidth, request);
+  world.run_for(1s);
+  stage.people.migrate(vm_name(0));
+  struct Meter : Witness {
+    void on_state_sent(const Place&, Bytes bytes) override { sent += bytes; }
+    Bytes sent;
+  } meter;
+  world.witnesses.add(meter);
+  const auto share_of_cap = [&] {
+    world.run_for(4s);
+    meter.sent = {};
+    world.run_for(3s);
+    return meter.sent.real() / kCap.in(3s).real();
+  };
+  EXPECT_GT(share_of_cap(), 0.85);
+  world.network.cut(world.controllers[0].node(), world.hosts[0].node());
+  world.network.cut(world.hosts[0].node(), world.controllers[0].node());
+  EXPECT_THAT(share_of_cap(), testing::DoubleNear(0.25, 0.03));
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // With default settings, a VM is given as long as its size and its path need.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "tests/simulator/scenarios/stage.h"
 #include "tests/support/text_format.h"
@@ -57,6 +57,35 @@ TEST(DefaultDeadline, IsNotExtendedForAGuestThatNeverConverges) {
   const v1::Migration migration = move(stage);
   EXPECT_EQ(migration.state(), v1::Migration::FAILED);
   EXPECT_EQ(migration.settings().deadline_ms(), 120'000);
+}
+
+// From then on control frames pass, and no chunk does, on any link. Returns the migration once it has failed.
+v1::Migration move_until_the_path_is_blocked(Duration blocked_after) {
+  Stage stage(one_vm("memory_bytes: 1000000000", Rate::of(5_MiB, 1s)), /*seed=*/1);
+  World& world = stage.world;
+  stage.people.migrate(vm_name(0), host_name(1));
+  world.run_for(blocked_after);
+  const auto& migrations = world.records.migrations;
+  // The checkers know of no such fault, and end the run as soon as the failure blames one.
+  world.run_until(
+      [&] {
+        world.hosts[0].stall_channel(1, 1h);
+        return !migrations.empty() && migrations.begin()->second.state() == v1::Migration::FAILED;
+      },
+      3min);
+  return migrations.begin()->second;
+}
+
+TEST(DefaultDeadline, IsNotExtendedOnAPathThatCarriesNothing) {
+  for (const Duration blocked_after : {0s, 10s, 35s}) {
+    SCOPED_TRACE(to_string(blocked_after));
+    const v1::Migration migration = move_until_the_path_is_blocked(blocked_after);
+    EXPECT_EQ(migration.state(), v1::Migration::FAILED);
+    EXPECT_EQ(migration.settings().deadline_ms(), 120'000);
+    EXPECT_THAT(migration.failure().detail(), testing::HasSubstr("the path may drop large packets"));
+    EXPECT_THAT(migration.failure().advice(), testing::HasSubstr("MTU"));
+    EXPECT_LE(Bytes{migration.tally().sent_bytes()}, Rate::of(5_MiB, 1s).in(blocked_after));
+  }
 }
 
 TEST(DefaultDeadline, NeverReplacesOneThatWasGiven) {

@@ -70,7 +70,8 @@ TEST_F(LivelockWarning, DoesNotKeepAVmFromMovingOnceItsStormHasPassed) {
 
 TEST_F(LivelockWarning, IsGivenForAGuestThatOutwritesItsLink) {
   start("memory_bytes: 30000000 behaviour { hot_fraction: 0.8 dirty_bytes_per_s: 1e11 }");
-  EXPECT_THAT(view_after(90s).waiting_for(), testing::AllOf(HasSubstr("probably livelocked"), HasSubstr("dirties")));
+  EXPECT_THAT(view_after(90s).waiting_for(), testing::AllOf(HasSubstr("probably livelocked"), HasSubstr("dirties"),
+                                                            HasSubstr("What would help: allow a pause of")));
 }
 
 TEST_F(LivelockWarning, IsNotGivenForALongCopyOrASlowLoad) {

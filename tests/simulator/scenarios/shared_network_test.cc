@@ -212,7 +212,7 @@ TEST_F(SharedNetwork, AnUplinkThatIsDeclaredIsNamedWithoutDoubt) {
   expect_forecast({Bottleneck::RACK_UPLINK, "rack-0", kLink});
 }
 
-// Expected to fail on about one seed in thirty (journal/bugs/time-left-holds-only-on-some-seeds.md).
+// Expected to fail on about one seed in fifty (journal/bugs/time-left-holds-only-on-some-seeds.md).
 TEST_F(SharedNetwork, TheTimeLeftHoldsBehindANarrowUplinkOnEverySeed) {
   if (BATON_SANITIZED) GTEST_SKIP() << "so many drains would take minutes";
   Scenario scenario = uneven_rack();

@@ -1,6 +1,7 @@
 // A guest is throttled only while that can lead to a pause, so a passing fault does not use up its allowance.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+
+#include <regex>
 
 #include "tests/simulator/scenarios/stage.h"
 #include "tests/support/text_format.h"
@@ -90,14 +91,19 @@ TEST(Throttle, AnOutageUntilHalfTimeIsNotTakenForAStorm) {
 
 using Fault = std::function<void(World&)>;
 
-// The guest needs over half of the throttling that it may have. The fault comes that long after the throttle.
-v1::Migration move_a_writer(Duration after, const Fault& fault) {
+// With 16 MiB, the guest needs over half of the throttling that it may have.
+Scenario a_writer(uint64_t mebibytes) {
   Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
   scenario.fleet.hosts.resize(2, {.link = Rate{25e6}});
   scenario.settings.set_deadline_ms(30'000);
-  scenario.add_vm(host_name(0), {}).spec =
-      parse<v1::VmSpec>("memory_bytes: 16777216 behaviour { hot_fraction: 0.55 dirty_bytes_per_s: 1.5e8 }");
-  Stage stage(scenario, /*seed=*/1);
+  scenario.add_vm(host_name(0), {}).spec = parse<v1::VmSpec>(
+      fmt::format("memory_bytes: {} behaviour {{ hot_fraction: 0.55 dirty_bytes_per_s: 1.5e8 }}", mebibytes << 20));
+  return scenario;
+}
+
+// The fault comes that long after the throttle.
+v1::Migration move_a_writer(Duration after, const Fault& fault, uint64_t mebibytes = 16) {
+  Stage stage(a_writer(mebibytes), /*seed=*/1);
   World& world = stage.world;
   stage.people.migrate(vm_name(0), host_name(1));
   EXPECT_TRUE(world.run_until([&] { return world.hosts[0].vms().find(vm_name(0))->throttle_percent() > 0; }, 20s));
@@ -114,6 +120,19 @@ Fault frozen_destination(Duration length) {
     world.run_for(length);
     world.hosts[1].agent_executor().release();
   };
+}
+
+Fault frozen_source(Duration length) {
+  return [=](World& world) {
+    world.hosts[0].agent_executor().hold();
+    world.run_for(length);
+    world.hosts[0].agent_executor().release();
+  };
+}
+
+// As under heavy loss, where pings get through while the state's connection backs off.
+Fault stalled_channel(Duration length) {
+  return [=](World& world) { world.hosts[0].stall_channel(1, length); };
 }
 
 // The channel's own retransmission comes `channel_lag` after the link is back.
@@ -143,12 +162,54 @@ TEST(Throttle, WaitsForAChannelThatStaysSilentAfterTheLinkIsBack) {
   }
 }
 
-TEST(Throttle, ASilenceLateInItCostsOnlyTime) {
-  EXPECT_EQ(move_a_writer(300ms, frozen_destination(0s)).state(), v1::Migration::COMPLETED);
-  const v1::Migration interrupted = move_a_writer(300ms, frozen_destination(1s));
-  EXPECT_THAT(interrupted.failure().detail(), testing::HasSubstr("another migration may succeed"));
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(interrupted.state(), v1::Migration::COMPLETED), "interrupted");
+std::map<std::string, Fault> faults_of_a_path() {
+  return {{"a frozen destination", frozen_destination(1s)},
+          {"a dark link", dark_link(1s, 0s)},
+          {"a frozen source", frozen_source(600ms)},
+          {"a stalled channel", stalled_channel(600ms)}};
+}
+
+TEST(Throttle, AnyFaultEarlyInItCostsOnlyTime) {
+  for (const auto& [name, fault] : faults_of_a_path()) {
+    for (Duration after{}; after <= 150ms; after += 25ms) {
+      EXPECT_EQ(move_a_writer(after, fault).state(), v1::Migration::COMPLETED) << name << " after " << to_string(after);
+    }
+  }
+}
+
+TEST(Throttle, NoFaultInItIsHeldAgainstTheGuestOrCostsItMore) {
+  for (const auto& [name, fault] : faults_of_a_path()) {
+    for (Duration after{}; after <= 450ms; after += 25ms) {
+      SCOPED_TRACE(fmt::format("{} after {}", name, to_string(after)));
+      const v1::Migration migration = move_a_writer(after, fault);
+      EXPECT_THAT(migration.failure().reason(), testing::AnyOf(v1::REASON_NONE, v1::REASON_THROTTLE_WASTED));
+      EXPECT_LE(from_us(migration.tally().guest_lost_us()), 1s);
+    }
+  }
+}
+
+TEST(Throttle, AGuestThatNeedsFarMoreIsStalledDespiteAFault) {
+  for (const auto& [name, fault] : faults_of_a_path())
+    EXPECT_EQ(move_a_writer(100ms, fault, /*mebibytes=*/48).failure().reason(), v1::REASON_STALLED) << name;
+}
+
+TEST(Throttle, ADrainTriesAgainAfterAFaultHasWastedIt) {
+  Stage stage(a_writer(16), /*seed=*/1);
+  World& world = stage.world;
+  Client client(world, "drainer");
+  client.change(&control::Api::start_drain,
+                parse<v1::StartDrainRequest>("selector { hosts: 'host-0' } settings { deadline_ms: 30000 }"));
+  for (const Duration after : {250ms, 50ms}) {
+    ASSERT_TRUE(world.run_until([&] { return world.hosts[0].vms().find(vm_name(0))->throttle_percent() > 0; }, 20s));
+    world.run_for(after);
+    dark_link(1s, 0s)(world);
+  }
+  const auto drain = [&] { return world.records.drains.begin()->second.drain(); };
+  ASSERT_TRUE(world.run_until([&] { return drain().state() != v1::Drain::RUNNING; }, 60s));
+  EXPECT_EQ(drain().state(), v1::Drain::FINISHED);
+  EXPECT_EQ(world.records.migrations.begin()->second.failure().reason(), v1::REASON_THROTTLE_WASTED);
+  // Both migrations count.
+  EXPECT_GT(from_us(drain().most_guest_loss_us()), 900ms);
 }
 
 // The operator allows more once the first ceiling has been tried and given up.
@@ -217,6 +278,12 @@ TEST(StallUnderACap, NamesTheCap) {
   EXPECT_EQ(failure.reason(), v1::REASON_STALLED);
   EXPECT_THAT(failure.detail(), testing::HasSubstr("an operator's cap holds its host's migrations to 2.3 MiB/s"));
   EXPECT_THAT(failure.advice(), testing::HasSubstr("raise the cap"));
+  // Its figures bear that out: the round went at the cap, and left about as much as it sent, or more.
+  std::smatch round;
+  ASSERT_TRUE(
+      std::regex_search(failure.detail(), round, std::regex{R"(sent (\S+) MiB in (\S+) s, and left (\S+) MiB)"}));
+  EXPECT_NEAR(std::stod(round[1]) / std::stod(round[2]), 2.3, 0.2);
+  EXPECT_GE(std::stod(round[3]), 0.85 * std::stod(round[1]));
 }
 
 }  // namespace
