@@ -70,16 +70,19 @@ export function pausesChart(pauses) {
   const y = scale([0, 1.2], [bottom, 6]);
   const dot = (pause) => {
     const where = { cx: x(pause.at - first), cy: y(Math.min(share(pause), 1.2)), r: 3 };
-    const title = svg("title", {}, `${pause.name}: ${duration(pause.pause_us / 1000)} of ${duration(pause.budget_ms)}`);
+    const paused = `${duration(pause.pause_us / 1000)} of ${duration(pause.budget_ms)}`;
+    const title = svg("title", {}, `${pause.name}: ${paused}; its guest lost ${duration(pause.lost_us / 1000)} in all`);
     const circle = svg("circle", { class: `solid ${share(pause) > 1 ? "bad" : "good"}`, ...where }, title);
     return svg("a", { href: `#migration=${pause.name}` }, circle);
   };
   const sorted = pauses.map((pause) => pause.pause_us / 1000).sort((a, b) => a - b);
   const quantile = (q) => duration(sorted[Math.ceil(q * sorted.length) - 1]);
+  const mostLost = Math.max(...pauses.map((pause) => pause.lost_us / 1000));
   const over = pauses.filter((pause) => share(pause) > 1).length;
   const spread = `median ${quantile(0.5)}, p99 ${quantile(0.99)}, longest ${quantile(1)}`;
   return [
     html("p", {}, `Of the last ${pauses.length}: ${spread}; ${over} over budget.`),
+    html("p", {}, `With throttling and undone pauses, the most that a guest lost is ${duration(mostLost)}.`),
     chart(
       "Pauses as a share of their budget",
       bottom + 20,

@@ -147,6 +147,7 @@ export async function drainView(get, name) {
     ["Moved", `${count(drain.vms_moved)} of ${count(drain.vms_total)}`],
     ["Moving", count(drain.vms_moving)],
     ["Blocked", count(drain.vms_blocked), alarming(drain.vms_blocked)],
+    drain.most_guest_loss_us > 0 && [`Most lost, by ${drain.most_guest_loss_vm}`, duration(drain.most_guest_loss_us / 1000)],
   ]);
   const bottleneck = drain.bottleneck && `Bottleneck: ${drain.bottleneck.description}`;
   const blockers = table(drain.blockers, {
@@ -173,6 +174,7 @@ function migrationFigures({ state, progress: now, tally = {}, settings, attempts
     running && ["Predicted pause", `${duration(now.predicted_pause_us / 1000)} of ${budget}`],
     running && now.throttle_percent > 0 && ["Throttle", `${now.throttle_percent}%`, "waiting"],
     state === "COMPLETED" && ["Pause", `${pause ? duration(pause) : "unknown"} of ${budget}`, alarming(pause - settings.pause_budget_ms)],
+    total("guest_lost_us") > 0 && ["Throttling and undone pauses", duration(total("guest_lost_us") / 1000), "waiting"],
     ["Sent", bytes(total("sent_bytes"))],
     ["Regrowths", count(total("regrowths"))],
     ["Stale answers", count(total("stale_acks"))],

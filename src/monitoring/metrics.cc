@@ -4,6 +4,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 
+#include "migration/guest_loss.h"
+
 namespace baton::monitoring {
 namespace {
 
@@ -26,6 +28,9 @@ Metrics::Metrics(const std::string& address)
       pauses_undone_(counters("baton_pauses_undone_total", "Pauses undone by finished migrations.").Add({})),
       pause_(histogram("baton_pause_seconds", "The pause of each switchover, as its source saw it.",
                        {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.3, 1})),
+      guest_loss_(histogram("baton_guest_loss_seconds",
+                            "All that each finished migration cost its guest, in pauses and throttling.",
+                            {0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30, 100})),
       prediction_error_(histogram("baton_pause_prediction_error_ratio", "Each such pause divided by its prediction.",
                                   {0.1, 0.25, 0.5, 0.75, 1, 1.25, 1.5, 2, 4, 10})),
       transaction_time_(histogram("baton_store_transaction_seconds", "The time until a transaction's outcome.",
@@ -173,6 +178,7 @@ void Metrics::on_migration_finished(const v1::Migration& migration) {
   stale_acks_.Increment(tally.stale_acks());
   regrowths_.Increment(tally.regrowths());
   pauses_undone_.Increment(tally.pauses_undone());
+  if (const Duration lost = migration::guest_loss(migration); lost > 0s) guest_loss_.Observe(to_seconds(lost));
   // A migration that fails after the grant has paused its guest too, and usually for far longer.
   const Duration pause = from_us(tally.pause_us());
   if (pause > from_ms(migration.settings().pause_budget_ms())) over_budget_.Increment();

@@ -50,6 +50,7 @@ class Metrics : public control::Observer {
   prometheus::Counter& regrowths_;
   prometheus::Counter& pauses_undone_;
   prometheus::Histogram& pause_;
+  prometheus::Histogram& guest_loss_;
   prometheus::Histogram& prediction_error_;
   prometheus::Histogram& transaction_time_;
   // By store::Outcome::Kind.

@@ -8,6 +8,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "migration/guest_loss.h"
+
 namespace baton::monitoring {
 namespace {
 
@@ -84,6 +86,7 @@ std::string pauses_json(const v1::ListMigrationsResponse& list) {
     pauses.push_back({{"name", migration.name()},
                       {"at", migration.finished_at()},
                       {"pause_us", migration.tally().pause_us()},
+                      {"lost_us", to_us(migration::guest_loss(migration))},
                       {"budget_ms", migration.settings().pause_budget_ms()}});
   }
   return pauses.dump();

@@ -40,6 +40,19 @@ TEST(Explain, SuggestsALargerBudgetOnlyIfThePauseWouldNotFit) {
   EXPECT_THAT(explained("state: RUNNING progress { predicted_pause_us: 8000 }"), Not(HasSubstr("--pause-budget")));
 }
 
+TEST(Explain, GivesAllThatTheGuestLost) {
+  EXPECT_THAT(explained("state: COMPLETED attempts: 1 tally { pause_us: 100000 guest_lost_us: 4800000 }"),
+              HasSubstr("the guest lost 4.9 s in all, of which 4.8 s to throttling"));
+  EXPECT_THAT(explained("state: FAILED tally { guest_lost_us: 600000 }"), HasSubstr("lost 600 ms to throttling"));
+  EXPECT_THAT(explained("state: COMPLETED tally { pause_us: 100000 }"), Not(HasSubstr("lost")));
+}
+
+TEST(Explain, AdvisesNoSettingForAPathThatCarriesNothing) {
+  EXPECT_THAT(explained(R"(state: RUNNING waiting_for: "nothing arrives. What would help: check the MTU"
+                           progress { path_is_blocked: true predicted_pause_us: 800000 })"),
+              testing::EndsWith("What would help:\n  - check the MTU\n"));
+}
+
 TEST(Explain, AFailureGivesItsReasonWhereTheVmIsAndWhatWouldHelp) {
   EXPECT_EQ(explained(R"(state: FAILED failure { reason: REASON_STALLED detail: "it regrows" advice: "calm it" })"),
             "This migration did not move web from old.\n"

@@ -103,6 +103,50 @@ TEST_F(MigrationTest, ItCompletesOnTheClaimAndTakesTheSourcesTallyLater) {
   EXPECT_EQ(migration(name).tally().sent_bytes(), 42);
 }
 
+TEST_F(MigrationTest, ItIsCountedOnceThoughItsPlannerIsCutOffAsItCountsIt) {
+  Node& first = planner();
+  Node& second = start_controller();
+  int counted = 0;
+  first.on_counted = [&](const Migration&) {
+    ++counted;
+    first.store->set_cut_off(true);
+  };
+  second.on_counted = [&](const Migration&) { ++counted; };
+  const std::string name = migrate("vm");
+  host("a").releases = false;
+  complete("vm");
+  host("a").change("vm", Change::RELEASE, parse<cluster::Ending>("tally { sent_bytes: 42 }"));
+  wait(30s);
+  ASSERT_EQ(&planner(), &second);
+  EXPECT_EQ(counted, 1);
+}
+
+TEST_F(MigrationTest, WhatItsGuestLostIsKnownAsSoonAsItCompletes) {
+  const std::string drained = start_drain("selector { hosts: 'a' }");
+  wait(1s);
+  const std::string name = record("vm").migration();
+  host("a").releases = false;
+  report_progress("vm", "tally { sent_bytes: 1 guest_lost_us: 100 }");
+  wait(1s);
+  arm("vm");
+  host(destination())
+      .change("vm", Change::CLAIM,
+              parse<cluster::Ending>("destination_pause_us: 28000 claimed_guest_lost_us: 4900000"));
+  wait(1s);
+  ASSERT_EQ(migration(name).state(), Migration::COMPLETED);
+  EXPECT_EQ(migration(name).tally().guest_lost_us(), 4'900'000);
+  EXPECT_EQ(drain(drained).most_guest_loss_us(), 4'928'000);
+  EXPECT_EQ(drain(drained).most_guest_loss_vm(), "vm");
+}
+
+TEST_F(MigrationTest, ItsDrainSaysThatItsPathIsBlocked) {
+  const std::string drained = start_drain("selector { hosts: 'a' }");
+  wait(1s);
+  report_progress("vm", "path_is_blocked: true waiting_for: 'no state reaches b'");
+  wait(1s);
+  EXPECT_EQ(drain(drained).waiting_for(), "VM vm: no state reaches b");
+}
+
 TEST_F(MigrationTest, ItFailsOnlyOnceBothHostsAreClean) {
   const std::string name = migrate("vm", "destination: 'b'");
   host("b").releases = false;

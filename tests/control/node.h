@@ -33,6 +33,8 @@ class Node : public model::Scheduler, Clock, Network, Observer {
   // How far its wall clock is ahead.
   Duration wall_error{};
   bool gossip_is_lost = false;
+  // For each migration that its metrics count.
+  std::function<void(const v1::Migration&)> on_counted;
   Controller controller;
 
  private:
@@ -42,6 +44,9 @@ class Node : public model::Scheduler, Clock, Network, Observer {
   bool is_signed(const cluster::StorePosition& position) const override { return position.signature() == kSignature; }
   void hang_up(SessionId session) override;
   void gossip(const std::string& address, const cluster::Gossip& gossip) override;
+  void on_migration_finished(const v1::Migration& migration) override {
+    if (on_counted) on_counted(migration);
+  }
   void on_store_replaced() override {
     at(now(), [this] { kill(); });
   }

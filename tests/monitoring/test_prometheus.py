@@ -50,6 +50,7 @@ def test_the_metrics_tell_what_happened(query):
     for truth in [
         "baton_migrations_completed_total == 4",
         "baton_pause_seconds_count == 4",
+        "baton_guest_loss_seconds_count >= 4",
         "baton_pause_prediction_error_ratio_count == 4",
         'baton_migrations_failed_total{reason="stalled"} >= 1',
         'baton_migrations_failed_total{reason="checksum"} == 0',

@@ -3,11 +3,13 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
 #include "cli/output/table.h"
 #include "cli/output/views.h"
+#include "migration/warnings.h"
 
 namespace baton::cli {
 namespace {
@@ -18,7 +20,8 @@ void add_failure(Explanation& explanation, std::string_view lead, const v1::Fail
   if (!failure.advice().empty()) explanation.advice.push_back(failure.advice());
 }
 
-void add_tally(Explanation& explanation, const v1::Tally& tally) {
+void add_tally(Explanation& explanation, const v1::Migration& migration) {
+  const v1::Tally& tally = migration.tally();
   if (tally.regrowths() != 0) {
     explanation.reasons.push_back(fmt::format("its devices' initial state regrew {}, which made {} stale",
                                               counted(tally.regrowths(), "time"),
@@ -27,6 +30,8 @@ void add_tally(Explanation& explanation, const v1::Tally& tally) {
   if (tally.pauses_undone() != 0) {
     explanation.reasons.push_back(counted(tally.pauses_undone(), "pause") + " had to be undone");
   }
+  if (const std::string loss = guest_loss_of(migration); !loss.empty())
+    explanation.reasons.push_back("the guest lost " + loss);
 }
 
 void add_unanswered(Explanation& explanation, const v1::Progress& progress) {
@@ -51,10 +56,20 @@ void add_unanswered(Explanation& explanation, const v1::Progress& progress) {
   }
 }
 
+// A source that has given up hope of waiting says what would help instead.
+void add_wait(Explanation& explanation, const std::string& waiting_for) {
+  const size_t advice = waiting_for.find(migration::kWhatWouldHelp);
+  if (!waiting_for.empty()) explanation.reasons.push_back(waiting_for.substr(0, advice));
+  if (advice != std::string::npos)
+    explanation.advice.push_back(waiting_for.substr(advice + std::strlen(migration::kWhatWouldHelp)));
+}
+
 void add_progress(Explanation& explanation, const v1::Migration& migration) {
   const v1::Progress& progress = migration.progress();
   explanation.reasons.push_back(fmt::format("{} of {} is left", to_string(Bytes{progress.left_bytes()}),
                                             to_string(Bytes{progress.total_bytes()})));
+  // No figure of its devices or its pause means anything then, and no setting would help.
+  if (progress.path_is_blocked()) return;
   add_unanswered(explanation, progress);
 
   const Duration pause = from_us(progress.predicted_pause_us());
@@ -87,7 +102,7 @@ Explanation explain_completed(const v1::Migration& migration) {
                                               migration.settings().pause_budget_ms()));
   }
   if (migration.attempts() > 1) explanation.reasons.push_back("it took " + counted(migration.attempts(), "attempt"));
-  add_tally(explanation, tally);
+  add_tally(explanation, migration);
   return explanation;
 }
 
@@ -101,7 +116,7 @@ Explanation explain_failed(const v1::Migration& migration) {
   Explanation explanation{fmt::format("This migration did not move {} from {}.", migration.vm(), migration.source())};
   add_failure(explanation, "", migration.failure());
   if (!is_over(migration)) explanation.reasons.push_back(migration.waiting_for());
-  add_tally(explanation, migration.tally());
+  add_tally(explanation, migration);
   return explanation;
 }
 
@@ -118,9 +133,9 @@ Explanation explain_unfinished(const v1::Migration& migration) {
       migration.state() == v1::Migration::QUEUED
           ? fmt::format("{} is queued to leave {}.", migration.vm(), migration.source())
           : fmt::format("{} has not switched over from {} yet.", migration.vm(), migration.source())};
-  if (!migration.waiting_for().empty()) explanation.reasons.push_back(migration.waiting_for());
+  add_wait(explanation, migration.waiting_for());
   if (migration.has_progress()) add_progress(explanation, migration);
-  add_tally(explanation, migration.tally());
+  add_tally(explanation, migration);
   add_failure(explanation, "the last attempt ended with ", migration.failure());
   return explanation;
 }

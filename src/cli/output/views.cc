@@ -17,6 +17,7 @@
 #include "cli/output/real_guest_views.h"
 #include "cli/output/table.h"
 #include "hypervisor/backends.h"
+#include "migration/guest_loss.h"
 
 namespace baton::cli {
 namespace {
@@ -237,6 +238,12 @@ std::string attempt_details(const v1::Progress& progress) {
   return text + "\nBytes left, and the latest request, of each device:\n" + devices.text();
 }
 
+std::string most_loss_of(const v1::Drain& drain) {
+  if (drain.most_guest_loss_us() == 0) return "";
+  return fmt::format("{} by {}, in pauses and throttling", span_us(drain.most_guest_loss_us()),
+                     drain.most_guest_loss_vm());
+}
+
 std::string blockers_of(const v1::Drain& drain) {
   if (drain.blockers().empty()) return "";
   Table blockers({"BLOCKED", "HOST", "REASON", "DETAIL"});
@@ -285,6 +292,18 @@ std::string counted(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
+std::string guest_loss_of(const v1::Migration& migration) {
+  const v1::Tally& tally = migration.tally();
+  if (tally.guest_lost_us() == 0) return "";
+  const std::string all = baton::to_string(migration::guest_loss(migration));
+  const char* cause =
+      tally.pauses_undone() == 0 && tally.pause_us() == 0 ? "throttling" : "its pauses and any throttling";
+  if (migration.state() != v1::Migration::COMPLETED) return fmt::format("{} to {}", all, cause);
+  const bool only_throttled = tally.pauses_undone() == 0 && migration.attempts() < 2;
+  return fmt::format("{} in all, of which {} to {}", all, span_us(tally.guest_lost_us()),
+                     only_throttled ? "throttling" : "earlier pauses and any throttling");
+}
+
 bool is_over(const v1::Migration& migration) {
   return migration.state() >= v1::Migration::COMPLETED;
 }
@@ -327,21 +346,23 @@ std::string table(std::span<const v1::Vm> vms) {
 }
 
 std::string table(std::span<const v1::Migration> migrations) {
-  Table table({"NAME", "VM", "FROM", "TO", "STATE", "DONE", "TOOK", "PAUSE", "NOTE"});
+  Table table({"NAME", "VM", "FROM", "TO", "STATE", "DONE", "TOOK", "PAUSE", "LOST", "NOTE"});
   for (const v1::Migration& migration : migrations) {
     table.add({migration.name(), migration.vm(), migration.source(), migration.destination(), state_of(migration),
                done_of(migration), span_between(migration.started_at(), migration.finished_at()),
-               span_us(migration.tally().pause_us()), note_on(migration)});
+               span_us(migration.tally().pause_us()), span_us(to_us(migration::guest_loss(migration))),
+               note_on(migration)});
   }
   return table.text();
 }
 
 std::string table(std::span<const v1::Drain> drains) {
-  Table table({"NAME", "STATE", "HOSTS", "DONE", "MOVED", "MOVING", "BLOCKED", "LEFT", "STARTED"});
+  Table table({"NAME", "STATE", "HOSTS", "DONE", "MOVED", "MOVING", "BLOCKED", "MOST-LOST", "LEFT", "STARTED"});
   for (const v1::Drain& drain : drains) {
     table.add({drain.name(), word(drain.state()), selected(drain.selector()), done_of(drain),
                fmt::format("{}/{}", drain.vms_moved(), drain.vms_total()), to_string(drain.vms_moving()),
-               to_string(drain.vms_blocked()), time_left(drain), moment(drain.created_at())});
+               to_string(drain.vms_blocked()), span_us(drain.most_guest_loss_us()), time_left(drain),
+               moment(drain.created_at())});
   }
   return table.text();
 }
@@ -452,6 +473,7 @@ std::string details(const v1::Migration& migration) {
       {"Attempts", to_string(migration.attempts())},
       {"Sent", size(tally.sent_bytes())},
       {"Pause", span_us(tally.pause_us())},
+      {"Guest lost", guest_loss_of(migration)},
       {"Seen", fmt::format("{}, {}, {}", counted(tally.regrowths(), "regrowth"),
                            counted(tally.stale_acks(), "stale acknowledgment"),
                            counted(tally.pauses_undone(), "undone pause"))},
@@ -468,6 +490,7 @@ std::string details(const v1::Drain& drain) {
       {"Done", done_of(drain)},
       {"VMs", fmt::format("{} moved, {} moving and {} blocked, of {}", drain.vms_moved(), drain.vms_moving(),
                           drain.vms_blocked(), drain.vms_total())},
+      {"Most lost", most_loss_of(drain)},
       {"Time left", time_left(drain)},
       {"Bottleneck", drain.bottleneck().description()},
       {"Now", drain.waiting_for()},
@@ -511,8 +534,10 @@ std::string outcome(const v1::Drain& drain) {
             : "; nothing has moved yet to base an estimate of the time on";
     text = fmt::format("Dry run: {} of {} would move{}.\n", drain.vms_total() - drain.vms_blocked(), vms, estimate);
   } else {
-    text = fmt::format("Drain {} {} after {}: {} of {} moved.\n", drain.name(), how_it_ended(drain),
-                       span_between(drain.created_at(), drain.finished_at()), drain.vms_moved(), vms);
+    if (drain.most_guest_loss_us() != 0)
+      text = fmt::format("The most that a guest lost: {}.\n", printable(most_loss_of(drain)));
+    text += fmt::format("Drain {} {} after {}: {} of {} moved.\n", drain.name(), how_it_ended(drain),
+                        span_between(drain.created_at(), drain.finished_at()), drain.vms_moved(), vms);
   }
   return text + blockers_of(drain);
 }

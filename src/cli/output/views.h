@@ -22,6 +22,9 @@ std::string moment(uint64_t ms);
 // "1 VM", "3 VMs".
 std::string counted(uint64_t count, std::string_view noun);
 
+// "4.9 s in all, of which 4.87 s to throttling". Empty if it has lost nothing beside the pause of its switchover.
+std::string guest_loss_of(const v1::Migration& migration);
+
 bool is_over(const v1::Migration& migration);
 bool is_over(const v1::Drain& drain);
 

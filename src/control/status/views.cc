@@ -248,19 +248,26 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
   return "waiting until its host has the bandwidth for it, and a destination has room";
 }
 
-v1::Migration Views::of(const Migration& migration) const {
-  v1::Migration view = migration.stored();
-  const Reports::OfMigration& report = reports_.of_migration(migration.name);
-  view.set_percent_done(std::max(view.percent_done(), fleet_.percent_done(migration.name)));
+v1::Tally Views::tally_of(const Migration& migration) const {
+  const v1::Tally& stored = migration.stored().tally();
+  const v1::Progress& progress = reports_.of_migration(migration.name).progress;
+  v1::Tally tally = stored;
   // A source's tally is stored when its attempt is over. Until then its last report stands in.
-  const bool reported = report.progress.has_tally() && report.progress.attempt() == migration.record.attempt();
-  if (reported && view.tally().sent_bytes() <= migration.record.earlier().sent_bytes()) {
-    *view.mutable_tally() = combined(migration.record.earlier(), report.progress.tally());
-    view.mutable_tally()->set_pause_us(std::max(view.tally().pause_us(), migration.stored().tally().pause_us()));
+  const bool reported = progress.has_tally() && progress.attempt() == migration.record.attempt();
+  if (reported && stored.sent_bytes() <= migration.record.earlier().sent_bytes()) {
+    tally = combined(migration.record.earlier(), progress.tally());
+    tally.set_pause_us(std::max(tally.pause_us(), stored.pause_us()));
+    tally.set_guest_lost_us(std::max(tally.guest_lost_us(), stored.guest_lost_us()));
   }
   // The destination completes a migration, and its figure stands in until the source's has come.
-  if (view.tally().pause_us() == 0 && migration.record.destination_pause_us() != 0)
-    view.mutable_tally()->set_pause_us(migration.record.destination_pause_us());
+  if (tally.pause_us() == 0) tally.set_pause_us(migration.record.destination_pause_us());
+  return tally;
+}
+
+v1::Migration Views::of(const Migration& migration) const {
+  v1::Migration view = migration.stored();
+  view.set_percent_done(std::max(view.percent_done(), fleet_.percent_done(migration.name)));
+  if (const v1::Tally tally = tally_of(migration); tally.ByteSizeLong() > 0) *view.mutable_tally() = tally;
   const Vm* vm = fleet_.vm(view.vm());
   if (is_finished(view) || !vm) return view;
   view.set_in_doubt(is_in_doubt(*vm) && !migration.record.released_vm());

@@ -59,6 +59,8 @@ class Views {
   std::string wait_of(const Migration& migration, const Vm& vm) const;
   cluster::DrainRecord last_record(const Drain& drain) const;
   const v1::Drain& recount(const Drain& drain) const;
+  v1::Tally tally_of(const Migration& migration) const;
+  void find_most_guest_loss(const Drain& drain, v1::Drain& view) const;
   void count_host(const Host& host, const Drain& drain, Census& census) const;
   std::string wait_of(const Drain& drain, const Census& census) const;
 

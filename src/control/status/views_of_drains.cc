@@ -8,6 +8,8 @@
 #include "control/status/drain_rules.h"
 #include "control/status/feasibility.h"
 #include "control/status/views.h"
+#include "migration/guest_loss.h"
+#include "migration/warnings.h"
 
 namespace baton::control {
 namespace {
@@ -112,6 +114,11 @@ void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::W
   forecast.add_progress(vm.size - unsent, Bytes{progress.tally().sent_bytes()});
 }
 
+bool is_stuck(const Vm& vm, const v1::Progress& progress) {
+  return progress.attempt() == vm.record.attempt().number() &&
+         (progress.path_is_blocked() || progress.waiting_for().starts_with(migration::kProbablyLivelocked));
+}
+
 // The migrations that may yet take a VM from these hosts of the drain.
 std::vector<std::string> running_from(const Names& hosts, const Drain& drain, const Fleet& fleet) {
   std::vector<std::string> names;
@@ -157,6 +164,8 @@ struct Views::Census {
   const Vm* deleting = nullptr;
   const Vm* queued = nullptr;
   const Vm* without_room = nullptr;
+  // It is moving, and its source says that waiting is unlikely to help.
+  const Vm* stuck = nullptr;
   // The soonest of those that wait for their notice or their window.
   const Vm* not_due = nullptr;
   Duration due_in{};
@@ -190,6 +199,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
       if (const Host* to = fleet_.host(vm->record.attempt().destination())) census.forecast.add_destination(*to);
       const Reports::OfMigration& report = reports_.of_migration(vm->record.migration());
       count_progress(*vm, report.progress, work, census.forecast);
+      if (is_stuck(*vm, report.progress)) census.stuck = vm;
       work.reported_at = std::max(work.reported_at, report.heard_at);
       census.percent_moving += report.percent_done;
     } else if (const Standing standing = standing_of(*vm, drain, fleet_, placement_); standing.blocked_by) {
@@ -215,7 +225,9 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     if (migration.source() != host.name || (is_finished(migration) && !completed)) continue;
     if (fleet_.migration(name)->record.released_vm()) continue;
     if (completed && fleet_.migration(name)->record.finished().order() < drain.record.created().order()) continue;
-    if (completed && vm) census.forecast.add_progress(vm->size, Bytes{migration.tally().sent_bytes()});
+    // Its source's tally comes a moment after it has completed.
+    const bool is_tallied = migration.tally().sent_bytes() > fleet_.migration(name)->record.earlier().sent_bytes();
+    if (completed && vm && is_tallied) census.forecast.add_progress(vm->size, Bytes{migration.tally().sent_bytes()});
     // One that is still on any of the drain's hosts has been counted there.
     if (vm && drain.hosts.contains(vm->record.owner())) continue;
     // One that landed on another of them is counted by its next move.
@@ -249,6 +261,8 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     if (census.not_due) return "waiting: " + describe_wait(*census.not_due, census.due_in, context_);
     if (census.without_room) return fmt::format("waiting for room for VM {}", census.without_room->name);
   }
+  if (const Vm* vm = census.stuck)
+    return fmt::format("VM {}: {}", vm->name, reports_.of_migration(vm->record.migration()).progress.waiting_for());
   if (view.vms_moving() > 0 || view.vms_moved() + view.vms_blocked() == view.vms_total()) return "";
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {
     return "waiting for other migrations: the fleet is at its limit";
@@ -280,6 +294,18 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
   return fmt::format("waiting for a destination with room for VM {}", vm.name);
 }
 
+void Views::find_most_guest_loss(const Drain& drain, v1::Drain& view) const {
+  std::map<std::string_view, Duration> losses;
+  for (const auto& name : fleet_.migrations_of_drain(drain.name)) {
+    const Migration& migration = *fleet_.migration(name);
+    const Duration lost = losses[migration.stored().vm()] +=
+        migration::guest_loss(tally_of(migration), migration.stored());
+    if (to_us(lost) <= view.most_guest_loss_us()) continue;
+    view.set_most_guest_loss_us(to_us(lost));
+    view.set_most_guest_loss_vm(migration.stored().vm());
+  }
+}
+
 const v1::Drain& Views::recount(const Drain& drain) const {
   Census census{.view = drain.stored(), .forecast = {context_, reports_, drain}};
   census.view.set_vms_total(drain.record.undrained_vms_total());
@@ -309,6 +335,9 @@ const v1::Drain& Views::recount(const Drain& drain) const {
     census.forecast.write_to(census.view);
   }
   if (census.not_due || census.without_room) census.view.clear_seconds_left();
+  // Its rate is then low for a cause that `waiting_for` gives.
+  if (census.stuck && census.view.bottleneck().kind() == v1::Bottleneck::UNKNOWN) census.view.clear_bottleneck();
+  find_most_guest_loss(drain, census.view);
   shorten(census.view);
   census.view.set_waiting_for(wait_of(drain, census));
   shown = {std::move(census.view), drain.revision, context_.now() + kFreshForEachHost * std::ssize(drain.hosts)};
