@@ -39,6 +39,9 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
 - [time-left](time-left.md): what a drain's forecast rests on, and how far off it was
 - [predicting-the-pause](predicting-the-pause.md): declared times, measured load rates, and how far off the result is
+- [throttle-evidence](throttle-evidence.md): one rule for every fault that meets a throttle
+- [what-a-migration-reports](what-a-migration-reports.md): bytes that have arrived, all that a guest lost, and counting a migration once
+- [history-and-pauses](history-and-pauses.md): a shared file that no pause waits for, and that loses nothing to a kill
 - [dirty-bitmap](dirty-bitmap.md): a summary, so that a pause does not grow with the VM
 - [resuming](resuming.md): an attempt outlives its link, and how long it waits for a new one
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket

@@ -63,9 +63,12 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | An overloaded planner says that a drain waits for room | Fixed | `tests/control/drain_test.cc` |
 | On a slow link, a script's command is refused for its last | Impossible | [Nothing divides a round trip](saying-no.md) |
 | A dry run fails where the drain would finish | Impossible for arriving VMs; open at the limit of packing | [Two cases that look alike](bugs/dry-run-fails-where-the-drain-would-finish.md) |
-| Caps are exceeded | Fixed for hosts that make room; impossible for paused VMs; open for hosts with no controller | [Making room](bugs/hosts-that-make-room-exceed-a-drains-cap.md), and [the rest](bugs/host-with-no-controller-exceeds-a-cap.md) |
+| Caps are exceeded | Fixed for hosts that make room; impossible for paused VMs; fixed for a rack's hosts with no controller | [Making room](bugs/hosts-that-make-room-exceed-a-drains-cap.md), and [the rest](bugs/host-with-no-controller-exceeds-a-cap.md) |
 | A restore loses an outcome or a cancel, or gives a name twice | Impossible | They are changes since the backup |
 | A failure's reason is an earlier destination's; a pause has no figure | The text now says so; the rest is open, with no test | [Failures](bugs/failure-is-an-earlier-destinations.md) |
 | Equal destinations are taken for slow | Open; no fix tried | [Redirections](bugs/equal-destinations-are-taken-for-slow.md) |
+| A fault uses a throttle up, and the guest is blamed | Fixed; but a fault late in it still fails that one migration | [throttle-evidence](throttle-evidence.md) |
+| A cap is taken for a distant link's rate; a rejected stream for a lost peer; a hung QEMU for device 0 | Fixed | [Caps](bugs/cap-is-taken-for-a-distant-links-rate.md), [streams](bugs/rejected-stream-counts-as-a-lost-peer.md), [QEMU](bugs/hung-qemu-is-called-device-0.md) |
+| A drain's time left is off behind a narrow uplink | One cause fixed, and one open | [The attempts](bugs/time-left-holds-only-on-some-seeds.md) |
 | Speed targets are missed | Not worked on | [results](../docs/results.md) |
 | Stale documents | Corrected where they contradicted each other or the code | Those that fall short of a promise are the open rows above |
