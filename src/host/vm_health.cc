@@ -27,12 +27,16 @@ void VmHealth::on_event(const vm::Event& event) {
   if (event.has_powered_off() || event.has_never_ran()) stop_looking();
   if (event.has_found() || event.has_precopying()) hung_devices_.clear();
   if (event.has_hung()) hung_devices_.assign(event.faulty_devices().begin(), event.faulty_devices().end());
+  if (!event.has_halt()) return;
+  halt_is_news_ |= !halt_ || halt_->cause() != event.halt().cause();
+  halt_ = event.halt();
 }
 
 void VmHealth::stop_looking() {
   next_look_ = kNever;
   unresponsive_ = false;
   looks_since_answer_ = 0;
+  halt_is_news_ |= std::exchange(halt_, std::nullopt).has_value();
 }
 
 void VmHealth::on_exit(Time now, bool crashed) {
@@ -59,6 +63,8 @@ std::string VmHealth::warning(Time now) const {
         fmt::format("its process does not answer, so its guest may not be running, and {}; "
                     "`baton vm restart` starts another",
                     migration::kCannotMigrate));
+  } else if (halt_ && halt_->cause() != v1::Halt::NONE) {
+    parts.push_back(halt_->detail());
   } else if (!hung_devices_.empty()) {
     parts.push_back(migration::name_devices(hung_devices_) + " hung, so " + migration::kCannotMigrate);
   }

@@ -1,8 +1,10 @@
-// What an operator should know of a VM that has a process: that or a device hangs, or the guest keeps crashing.
+// What an operator should know of a VM that has a process: that or a device hangs, or the guest does not run, or keeps
+// crashing.
 #pragma once
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/units.h"
@@ -23,6 +25,9 @@ class VmHealth {
   const std::vector<uint32_t>& hung_devices() const { return hung_devices_; }
   // As of the last look.
   bool unresponsive() const { return unresponsive_; }
+  // What a real guest's process last said of whether the guest runs; and whether that is new since the last call.
+  const std::optional<v1::Halt>& halt() const { return halt_; }
+  bool take_news_of_halt() { return std::exchange(halt_is_news_, false); }
 
  private:
   void stop_looking();
@@ -35,6 +40,8 @@ class VmHealth {
   // The first of them pinged it.
   uint32_t looks_since_answer_ = 0;
   bool unresponsive_ = false;
+  std::optional<v1::Halt> halt_;
+  bool halt_is_news_ = false;
 };
 
 }  // namespace baton::host

@@ -204,18 +204,41 @@ void EventRecorder::add(store::Transaction& transaction, v1::FleetEvent event) {
 
 void EventRecorder::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
   for (const auto& report : heartbeat.vms()) {
-    const Vm* vm = report.hung_devices().empty() ? nullptr : context_.fleet.vm(report.vm());
-    if (!vm || vm->owner != &host || writing_.contains(vm->name) || log_.is_flooding(vm->name)) continue;
-    Changes changes(context_.fleet);
-    changes.add(Event::DEVICE_HUNG, true, {host.name, vm->name},
-                migration::name_devices({report.hung_devices().begin(), report.hung_devices().end()}) + " hung");
-    const auto* last = log_.last_of(*vm, [](const Event& event) { return event.kind() == Event::DEVICE_HUNG; });
-    if (last && last->epoch() == vm->record.epoch() && last->event().detail() == changes.events[0].detail()) continue;
-    store::Transaction transaction{.conditions = {{.key = keys::kVm + vm->name, .revision = vm->revision}}};
-    add(transaction, std::move(changes.events[0]));
-    writing_.insert(vm->name);
-    context_.commit(std::move(transaction), [this, name = vm->name](const store::Outcome&) { writing_.erase(name); });
+    const Vm* vm = report.hung_devices().empty() && !report.has_halt() ? nullptr : context_.fleet.vm(report.vm());
+    if (!vm || vm->owner != &host) continue;
+    if (report.has_halt()) on_halt(*vm, report.halt());
+    if (!report.hung_devices().empty()) on_hung_devices(*vm, report);
   }
+}
+
+void EventRecorder::on_hung_devices(const Vm& vm, const cluster::HostHeartbeat::VmReport& report) {
+  Changes changes(context_.fleet);
+  changes.add(Event::DEVICE_HUNG, true, {vm.record.owner(), vm.name},
+              migration::name_devices({report.hung_devices().begin(), report.hung_devices().end()}) + " hung");
+  const auto* last = log_.last_of(vm, [](const Event& event) { return event.kind() == Event::DEVICE_HUNG; });
+  if (last && last->epoch() == vm.record.epoch() && last->event().detail() == changes.events[0].detail()) return;
+  write(vm, std::move(changes.events[0]));
+}
+
+void EventRecorder::on_halt(const Vm& vm, const v1::Halt& halt) {
+  const bool runs = halt.cause() == v1::Halt::NONE;
+  const Event::Kind kind = runs                                     ? Event::VM_RESUMED
+                           : halt.cause() == v1::Halt::STORAGE_FULL ? Event::VM_PAUSED
+                                                                    : Event::VM_HALTED;
+  const auto* last = log_.last_of(vm, [](const Event& event) {
+    return event.kind() == Event::VM_PAUSED || event.kind() == Event::VM_HALTED || event.kind() == Event::VM_RESUMED;
+  });
+  if (kind == (last && last->epoch() == vm.record.epoch() ? last->event().kind() : Event::VM_RESUMED)) return;
+  Changes changes(context_.fleet);
+  changes.add(kind, !runs, {vm.record.owner(), vm.name}, runs ? "its guest runs again" : halt.detail());
+  write(vm, std::move(changes.events[0]));
+}
+
+void EventRecorder::write(const Vm& vm, v1::FleetEvent event) {
+  if (log_.is_flooding(vm.name) || !writing_.insert(vm.name).second) return;
+  store::Transaction transaction{.conditions = {{.key = keys::kVm + vm.name, .revision = vm.revision}}};
+  add(transaction, std::move(event));
+  context_.commit(std::move(transaction), [this, name = vm.name](const store::Outcome&) { writing_.erase(name); });
 }
 
 }  // namespace baton::control

@@ -48,10 +48,13 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
     on_claim_report(host, *vm, report);
     if (vm->owner == &host) {
       const bool had_warning = warnings_.erase(vm->name) > 0;
-      const uint64_t silent_epoch = report.unresponsive() ? vm->record.epoch() : 0;
-      if (!report.warning().empty()) warnings_[vm->name] = {report.warning(), context_.now(), silent_epoch};
-      if (report.unresponsive()) expiry_alarm_.ring_within(kWarningLasts);
-      if (had_warning || report.unresponsive()) on_news(*vm);
+      const bool is_down = report.unresponsive() || report.halt().cause() != v1::Halt::NONE;
+      if (!report.warning().empty()) {
+        warnings_[vm->name] = {report.warning(), context_.now(), vm->record.epoch(), report.unresponsive(),
+                               report.halt()};
+      }
+      if (is_down) expiry_alarm_.ring_within(kWarningLasts);
+      if (had_warning || is_down) on_news(*vm);
     }
     const cluster::Attempt& attempt = vm->record.attempt();
     if (report.has_progress() && vm->owner == &host && vm->record.has_attempt() &&
@@ -237,7 +240,13 @@ std::string Reports::warning_on(const Vm& vm) const {
 
 bool Reports::is_unresponsive(const Vm& vm) const {
   const Warning* warning = find(warnings_, vm.name);
-  return warning && warning->silent_epoch == vm.record.epoch() && !warning_on(vm).empty();
+  return warning && warning->unresponsive && warning->epoch == vm.record.epoch() && !warning_on(vm).empty();
+}
+
+const v1::Halt* Reports::halt_of(const Vm& vm) const {
+  const Warning* warning = find(warnings_, vm.name);
+  if (!warning || warning->unresponsive || warning->halt.cause() == v1::Halt::NONE) return nullptr;
+  return warning->epoch == vm.record.epoch() && !warning_on(vm).empty() ? &warning->halt : nullptr;
 }
 
 Rate Reports::link_rate(const std::string& host) const {

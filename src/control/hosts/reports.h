@@ -72,7 +72,7 @@ class Reports : public Fleet::Listener {
   // Null unless the VM's owner or destination is up, and has lately said that it cannot claim the VM.
   const cluster::ClaimObstacle* claim_obstacle(const Vm& vm) const;
   bool is_unclaimed_by_its_owner(const Vm& vm) const;
-  // Called when a report may have changed those two, or is_unresponsive().
+  // Called when a report may have changed those two, is_unresponsive() or halt_of().
   std::function<void(const Vm&)> on_news = [](const Vm&) {};
   // Whether some VM's claim is refused because of that run.
   bool blocks_a_claim(const std::string& host, uint64_t run) const;
@@ -85,6 +85,8 @@ class Reports : public Fleet::Listener {
   std::string warning_on(const Vm& vm) const;
   // That warning is that its present process does not answer.
   bool is_unresponsive(const Vm& vm) const;
+  // Null unless that warning is that its present process answers, but its guest does not run.
+  const v1::Halt* halt_of(const Vm& vm) const;
   // No migration starts from such a host, since it could not be told its deadline.
   bool awaits_clock_of(const Host& host) const;
   const SendRates& present_rates() const { return present_rates_; }
@@ -104,8 +106,10 @@ class Reports : public Fleet::Listener {
   struct Warning {
     std::string text;
     Time heard_at;
-    // Of the process that does not answer, if that is the matter.
-    uint64_t silent_epoch = 0;
+    // Of the process that the rest is about.
+    uint64_t epoch = 0;
+    bool unresponsive = false;
+    v1::Halt halt;
   };
 
   struct Forecast {
