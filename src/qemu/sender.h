@@ -8,10 +8,10 @@
 #include <optional>
 
 #include "hypervisor/handover/backend.h"
+#include "qemu/comparison/memory_digest.h"
 #include "qemu/dirty_estimate.h"
 #include "qemu/flush_ahead.h"
 #include "qemu/machine/machine.h"
-#include "qemu/memory_digest.h"
 #include "qemu/name_check.h"
 #include "qemu/pause_cost.h"
 #include "qemu/stream.h"
@@ -80,7 +80,6 @@ class Sender final : public handover::Sender {
   std::optional<FlushAhead> flush_ahead_;
   // From prepare_to_stop() until the pause is called off or undone.
   bool pausing_ = false;
-  bool has_run_ = false;
   // This is closed once the stream has ended.
   Descriptor socket_;
   std::optional<PendingRead> read_;

@@ -93,7 +93,10 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   }
   from->heard = context_.now();
   if (!from->host) return on_message_before_welcome(*from, message);
-  if (message.has_heartbeat()) return listener_.on_heartbeat(*from->host, message.heartbeat());
+  if (message.has_heartbeat()) {
+    follow_levels(*from, message.heartbeat());
+    return listener_.on_heartbeat(*from->host, message.heartbeat());
+  }
   if (message.has_unrecorded()) {
     from->lists_nothing = message.unrecorded().copies().empty();
     return unrecorded_.on_list(*from->host, message.unrecorded());
@@ -103,6 +106,17 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   if (message.has_beats()) return listener_.on_beats(*from->host, message.beats());
   if (message.has_storage_probed()) return listener_.on_storage_probed(*from->host, message.storage_probed());
   relay_write(*from, message);
+}
+
+// If the write fails, the next heartbeat has it tried again.
+void Sessions::follow_levels(Session& session, const cluster::HostHeartbeat& heartbeat) {
+  if (heartbeat.levels().empty() || session.writes_in_flight >= most_writes(*session.host)) return;
+  const auto& recorded = session.host->spec().levels();
+  const auto is_recorded = [&](const auto& level) {
+    return recorded.contains(level.first) && recorded.at(level.first) == level.second;
+  };
+  if (std::all_of(heartbeat.levels().begin(), heartbeat.levels().end(), is_recorded)) return;
+  writes_.set_levels(*session.host, session.run, heartbeat, relay_to(session));
 }
 
 void Sessions::on_synced(Session& session, uint64_t revision) {
@@ -267,7 +281,7 @@ bool Sessions::may_replace(Session& session, const Host& host) {
            "the host's fence is from before the store was restored, and another machine may have had the name since. "
            "If every other machine of this name is powered off, fence the host again");
   } else if (answered) {
-    refuse(session, host, hello.answer().obstacle());
+    refuse(hello, host, hello.answer().obstacle());
   } else if (!hello.has_machine()) {
     refuse(session, host, "it cannot tell whether VMs of the last run are left. If that run is powered off, fence it");
     close(session);
@@ -298,13 +312,19 @@ bool Sessions::is_name_free(const Host& host) const {
 }
 
 void Sessions::refuse(const Session& session, const Host& host, std::string_view why) {
+  cluster::ControllerMessage message;
+  message.set_refused(std::string(why));
+  context_.network.send(session.id, std::move(message));
+  refuse(session.hello, host, why);
+}
+
+void Sessions::refuse(const cluster::Hello& hello, const Host& host, std::string_view why) {
   cluster::RefusedAgent agent;
   agent.set_host(host.name);
   agent.set_run(host.record.run());
   // A host that the backup has as removed may have joined again since. Nothing else waits for its report.
-  agent.set_holds_vms(session.hello.processes() > 0 || (host.record.removed() && !host.accounted_for));
-  agent.set_why(
-      fmt::format("the agent at {} may not run as {}: {}", session.hello.spec().peer_address(), host.name, why));
+  agent.set_holds_vms(hello.processes() > 0 || (host.record.removed() && !host.accounted_for));
+  agent.set_why(fmt::format("the agent at {} may not run as {}: {}", hello.spec().peer_address(), host.name, why));
   listener_.on_agent_refused(agent);
 }
 

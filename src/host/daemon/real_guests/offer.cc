@@ -5,7 +5,6 @@
 
 #include "base/log.h"
 #include "hypervisor/backends.h"
-#include "qemu/machine/old_process.h"
 #include "qemu/machine/probe.h"
 #include "qemu/settings/settings.h"
 #include "settings/flags.h"
@@ -23,7 +22,7 @@ void RealGuests::add_to(CLI::App& app) {
 }
 
 void RealGuests::offer(const std::filesystem::path& storage_dir, v1::HostSpec& spec,
-                       hypervisor::ProcessOptions& options) const try {
+                       hypervisor::ProcessOptions& options) try {
   if (accelerator.empty()) return;
   using enum qemu::Accelerator;
   qemu::Abilities abilities = qemu::probe(accelerator == "kvm" ? kKvm : accelerator == "auto" ? kBest : kEmulation);
@@ -32,9 +31,10 @@ void RealGuests::offer(const std::filesystem::path& storage_dir, v1::HostSpec& s
 
   spec.add_backends(hypervisor::kQemuBackend);
   spec.mutable_features()->Assign(abilities.features.begin(), abilities.features.end());
+  levels = NetworkLevels{bridges};
+  for (const auto& [name, level] : levels.read()) (*spec.mutable_levels())[name] = level;
   options.programs[hypervisor::kQemuBackend] =
       options.programs.at(hypervisor::kSimulatedBackend).parent_path() / "baton-qemu";
-  options.state_left_out = qemu::images_of_old_process;
   std::vector<std::string>& flags = options.flags[hypervisor::kQemuBackend];
   flags = {"--image-dir", storage_dir / qemu::kImageFolder};
   for (const std::string& feature : abilities.features) flags.push_back("--feature=" + feature);
