@@ -42,6 +42,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A value put by hand counts as damage | Impossible | It has no checksum, like a damaged one |
 | Guests answer late after the store and a host restart | Open; no fix tried | [The founding](bugs/whole-store-and-host-restart-slowly.md) |
 | **Pauses** | | |
+| A migration's flush hides an error, freezes or pins a guest, or misses unsynced writes | Fixed | [syncing-disks](syncing-disks.md) |
 | A real guest's flush overruns | Fixed for storage that is slow beforehand; otherwise open | [The prediction](bugs/real-guests-pause-is-mispredicted.md), and [what is left](bugs/storage-that-turns-slow-overruns-a-pause.md) |
 | QEMU sets up taps in the pause | It costs an attempt, and no overrun showed | [Taps](bugs/qemu-sets-up-taps-in-the-pause.md) |
 | A stolen core overruns a pause | Impossible on a host that does not run | `stolen-core-overruns-a-pause` |

@@ -1,4 +1,6 @@
-# A flush error freezes a running guest (open)
+# A flush error freezes a running guest
+
+This is how it stood at 0.3.0. [Making QEMU's syncs for it](../syncing-disks.md) has ended what was open, and its tests pass.
 
 **How it shows.** In precopy, a disk's storage begins to fail each request after 8 s, as a soft NFS mount does. The guest has reads in flight. When the flush ahead fails, the whole guest stands still for 7 s,
 and no pause is counted. If the storage fails once and then hangs, that has no bound. Found by an independent test of real guests.

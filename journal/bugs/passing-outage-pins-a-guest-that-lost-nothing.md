@@ -1,4 +1,6 @@
-# A passing outage pinned a guest that had lost nothing (partly open)
+# A passing outage pinned a guest that had lost nothing
+
+This is how it stood at 0.3.0. [Making QEMU's syncs for it](../syncing-disks.md) has ended what was open, and its tests pass.
 
 **How it showed.** A guest had synced its disk 15 s before. In precopy the storage failed for 0.3 s, and only the flush ahead met that. The migration failed, the guest could not move, and its next sync failed.
 A guest with its write cache off sends no flush, so it could not move until it rebooted. Found by an independent test of real guests.

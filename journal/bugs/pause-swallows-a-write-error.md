@@ -1,5 +1,7 @@
 # A pause swallowed a write error
 
+This is how it stood at 0.3.0. [Making QEMU's syncs for it](../syncing-disks.md) has ended what was open, and its tests pass.
+
 **How it showed.** Storage acknowledges a write from its cache, fails to write it back, and says so once, to the next sync. If that was QEMU's flush in a migration's pause, the move completed.
 The guest's own sync then succeeded, though the block was gone. Found by an independent test of real guests, with a mock file system.
 

@@ -1,5 +1,7 @@
 # A pause waited for a flush ahead's open and close
 
+This is how it stood at 0.3.0. [Making QEMU's syncs for it](../syncing-disks.md) has ended what was open, and its tests pass.
+
 **How it showed.** Storage took 120 ms for each open, sync and close, and the guest synced a write every 2 s. Of 25 migrations, 9 failed with `pause_budget` after their pauses were undone.
 Found by an independent test of real guests.
 

@@ -7,4 +7,4 @@
 **Why no fix is known.** QEMU flushes and reads under its big lock, and takes no `cont` meanwhile. To kill it on the source loses the guest. After the grant, the source can
 resume only by a claim, on the same slow storage.
 
-**Test.** `test_a_pause_keeps_its_budget_though_the_storage_turns_slow_within_it` and the test before it, which are expected to fail.
+**Test.** `test_a_pause_keeps_its_budget_though_the_storage_turns_slow_within_it` is expected to fail.

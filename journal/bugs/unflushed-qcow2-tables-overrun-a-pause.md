@@ -1,4 +1,6 @@
-# Unflushed qcow2 tables overrun a pause (open)
+# Unflushed qcow2 tables overrun a pause
+
+This is how it stood at 0.3.0. [Making QEMU's syncs for it](../syncing-disks.md) has ended what was open, and its tests pass.
 
 **How it shows.** A guest has written all over a thin disk without syncing. On slow storage, its pause takes seconds. Found by an independent test of real guests.
 

@@ -1,4 +1,6 @@
-# A write just after a sync is taken for flushed (open)
+# A write just after a sync is taken for flushed
+
+This is how it stood at 0.3.0. [Making QEMU's syncs for it](../syncing-disks.md) has ended what was open, and its tests pass.
 
 **How it shows.** A guest syncs a raw disk, writes to it again and rests. Its pause then takes a slow flush that was not predicted. Found by an independent test of the core.
 

@@ -5,14 +5,16 @@ baton_library(baton_qemu_settings SOURCES settings/levels.cc settings/settings.c
 # An agent asks QEMU what it can do.
 baton_library(baton_qemu_probe
   SOURCES process/confinement.cc machine/image_file.cc process/launch.cc machine/monitor.cc
-          machine/probe.cc network/links.cc
+          machine/probe.cc network/links.cc process/diverted_syncs.cc
   USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json)
 
 baton_library(baton_qemu
-  SOURCES device_port.cc dirty_estimate.cc flush_ahead.cc name_check.cc power_off_note.cc receiver.cc
+  SOURCES cache_mode.cc device_port.cc dirty_estimate.cc name_check.cc power_off_note.cc receiver.cc
           sender.cc vm_loop.cc whole_vm.cc
           comparison/incoming_socket.cc comparison/memory_digest.cc
-          machine/command_line.cc machine/console.cc machine/disks.cc machine/flush_errors.cc machine/image_users.cc
+          disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/formats.cc disk/sync_relay.cc
+          machine/command_line.cc machine/console.cc machine/disks.cc machine/halt_watch.cc
+          machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
   USES baton_handover baton_log baton_messages baton_qemu_probe baton_storage_folder xxhash protobuf::libprotobuf)
 

@@ -1,5 +1,5 @@
-// Asks the storage which files a guest has open, and whether their names still lead to them. If one does not, no
-// destination can have opened that file, and the attempt ends before the guest has been disturbed.
+// Asks the storage which files a guest has open, and whether their names still lead to them as the guest knows them. If
+// one does not, no destination can have opened that, and the attempt ends before the guest has been disturbed.
 #pragma once
 
 #include <future>

@@ -3,6 +3,7 @@
 
 #include "hypervisor/handover/failure.h"
 #include "hypervisor/ipc/channel.h"
+#include "qemu/cache_mode.h"
 
 namespace baton::qemu {
 namespace {
@@ -70,6 +71,7 @@ void Receiver::finish(const peer::Finish& finish) {
   const Levels lacking = shortfall({handover.levels().begin(), handover.levels().end()}, machine_.levels());
   if (!lacking.empty()) throw std::runtime_error("the guest has had " + describe(lacking) + ", which this host lacks");
   machine_.images().require_same(handover.images());
+  machine_.halts().on_arrival(handover.halt());
   step_ = handover.step();
   sources_memory_ = handover.memory();
   finished_ = true;
@@ -94,6 +96,8 @@ std::optional<peer::Seal> Receiver::digest() {
   socket_.release();
   if (machine_.migration() != "completed") return std::nullopt;
   require_same_memory();
+  if (!std::exchange(has_restored_disks_, true)) restore_cache_modes(machine_.disks(), machine_.monitor());
+  if (!machine_.monitor().idle()) return std::nullopt;
   if (!std::ranges::all_of(machine_.nics(), &Nic::forwards)) {
     throw std::runtime_error("a bridge has stopped forwarding the guest's frames; check this host's network");
   }

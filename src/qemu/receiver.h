@@ -35,6 +35,7 @@ class Receiver final : public handover::Receiver {
   uint64_t step_ = 0;
   bool ports_forward_ = false;
   bool finished_ = false;
+  bool has_restored_disks_ = false;
   MemoryDigest memory_digest_;
   vm::MemorySummary sources_memory_;
 };

@@ -11,7 +11,6 @@ namespace baton::qemu {
 namespace {
 
 constexpr Duration kLookWhileParking = 200us;
-constexpr Duration kLookWhileFlushing = 200us;
 // The watchdog gets its turn between two of these, and the agent sends one while the next is read.
 constexpr size_t kLargestRead = 1 << 20;
 // Pages of zeros fill a read slowly.
@@ -41,7 +40,6 @@ void Sender::watch(hypervisor::Poller& poller) const {
   const Time now = Time::clock::now();
   if (name_check_) name_check_->watch(poller);
   if (mode_ == Mode::kParking) poller.wake_by(now + kLookWhileParking);
-  if (mode_ == Mode::kSaving && awaits_flush_ahead_) poller.wake_by(now + kLookWhileFlushing);
   const bool takes_all = mode_ == Mode::kSaving || mode_ == Mode::kClosing;
   if ((takes_all && socket_) || (read_ && may_receive())) poller.watch(socket_.get());
   if (read_ && stream_->offset() > read_->began_at) poller.wake_by(read_->answer_by);
@@ -61,6 +59,8 @@ void Sender::on_wake() {
     receive_unasked();
   }
   if (read_) serve_read();
+  // No pause can come before the first pass over the memory has ended, so until then the guest's disks are left alone.
+  machine_.flusher().set_wanted(mode_ == Mode::kPrecopy && !pausing_ && machine_.running() && machine_.passes() > 1);
   if (!pausing_ && machine_.running()) {
     for (Nic& nic : machine_.nics()) nic.close_recorder();
   }
@@ -69,6 +69,12 @@ void Sender::on_wake() {
   saved_ = std::vector<std::byte>();
   saved_taken_ = 0;
   if (!socket_ && is_over(machine_.migration())) mode_ = Mode::kIdle;
+}
+
+// The guest runs on while a pause waits for a flush that is under way.
+bool Sender::busy() const {
+  return !machine_.monitor().idle() || read_ || name_check_ || mode_ == Mode::kParking || mode_ == Mode::kClosing ||
+         (pausing_ && machine_.flusher().is_flushing());
 }
 
 // The attempt in which QEMU falls silent is tried again. If it is still silent then, the migration ends as for any
@@ -83,8 +89,10 @@ std::string Sender::trouble() const {
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
   // It could not be opened again, so a pause could be neither finished nor undone.
   if (machine_.has_corrupt_disk()) return "QEMU has found one of the guest's disks to be corrupt";
-  if (machine_.flush_errors().is_owed())
-    return "the storage failed to flush a disk, and the guest has yet to hear of it";
+  if (machine_.syncs().owes_error()) return "the storage failed to flush a disk, and the guest has yet to hear of it";
+  if (machine_.halts().waits_for_room(Time::clock::now())) return "the guest is paused, since its storage is full";
+  if (machine_.flusher().keeps_failing()) return "QEMU cannot flush the guest's disks";
+  if (pausing_ && machine_.flusher().is_overdue(Time::clock::now())) return "a flush of the guest's disks does not end";
   if (!images_.trouble.empty()) return images_.trouble;
   if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
   if (machine_.migration() == "failed") return "QEMU's migration failed: " + machine_.last_error();
@@ -95,8 +103,12 @@ std::string Sender::trouble() const {
 
 std::string Sender::remedy() const {
   if (machine_.has_corrupt_disk()) return "stop the guest, and repair the image with qemu-img check";
-  if (!machine_.flush_errors().is_owed()) return images_.remedy;
-  return "check the storage; the guest can move once its next sync of each disk that it has written has failed";
+  if (machine_.syncs().owes_error())
+    return "check the storage; the guest can move once its next sync of that disk has failed";
+  if (machine_.halts().waits_for_room(Time::clock::now())) return "";
+  if (machine_.flusher().keeps_failing())
+    return "check the storage, and stop and start the guest if its own syncs keep failing";
+  return images_.remedy;
 }
 
 void Sender::start_streams() {
@@ -107,19 +119,20 @@ void Sender::start_streams() {
   std::tie(socket_, far_end) = hypervisor::socket_pair();
   mode_ = Mode::kPrecopy;
   continued_ = false;
-  awaits_flush_ahead_ = false;
   round_ends_at_.reset();
   memory_digest_ = {};
   // The firmware and each page's header come on top.
   dirty_ = DirtyEstimate(Bytes{machine_.spec().memory_bytes()} * 101 / 100 + 1_MiB);
+  machine_.halts().read_firmware_log(machine_.monitor());
   machine_.migrate("migrate", far_end);
-  report();
-  flush_ahead_.emplace(machine_.images().files(), machine_.disks().may_need_flush(Time::clock::now()),
-                       machine_.flush_errors().reporter());
+  machine_.flusher().reset();
+  // The first status gives the least that any pause will take.
+  report().set_stop_us(to_us(time_to_load()));
 }
 
 void Sender::close() {
-  flush_ahead_.reset();
+  machine_.flusher().set_wanted(false);
+  machine_.flusher().reset();
   images_ = {};
   name_check_.reset();
   read_.reset();
@@ -134,13 +147,11 @@ void Sender::close() {
 // Every way out of a pause comes through here, unless the guest leaves.
 void Sender::resume() {
   pausing_ = false;
-  if (flush_ahead_) flush_ahead_->hold(false);
   for (Nic& nic : machine_.nics()) nic.stop_recording();
   machine_.resume();
 }
 
 void Sender::query() {
-  machine_.disks().count_requests(machine_.monitor());
   round_ends_at_.reset();
   count([this] { report(); });
 }
@@ -169,6 +180,7 @@ void Sender::throttle(uint32_t percent) {
 void Sender::prepare_to_stop() {
   if (read_) answer_read();
   pausing_ = true;
+  machine_.flusher().set_wanted(false);
   for (Nic& nic : machine_.nics()) nic.open_recorder();
   if (!machine_.is_parked()) mode_ = Mode::kParking;
 }
@@ -176,7 +188,6 @@ void Sender::prepare_to_stop() {
 Time Sender::stop() {
   const Time asked_at = Time::clock::now();
   machine_.stop();
-  if (flush_ahead_) flush_ahead_->hold(true);
   report();
   return asked_at;
 }
@@ -254,10 +265,7 @@ void Sender::save() {
 }
 
 void Sender::continue_switchover() {
-  if (continued_ || machine_.migration() != "pre-switchover") return;
-  // It may have been given the error that QEMU's flush was not. It began earlier, so it seldom ends later.
-  awaits_flush_ahead_ = flush_ahead_ && flush_ahead_->is_flushing(machine_.disks().may_need_flush(Time::clock::now()));
-  if (awaits_flush_ahead_ || !machine_.is_flushed()) return;
+  if (continued_ || machine_.migration() != "pre-switchover" || machine_.is_stopping()) return;
   continued_ = true;
   machine_.continue_migration();
   ::send(socket_.get(), kLoaded.data(), kLoaded.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -273,6 +281,7 @@ std::optional<vm::Stopped> Sender::saved() {
   vm::QemuHandover handover;
   handover.set_accelerator(machine_.accelerator());
   handover.set_step(machine_.history().step());
+  *handover.mutable_halt() = machine_.halts().halt(Time::clock::now());
   *handover.mutable_images() = images_.identities;
   if (machine_.memory()) {
     *handover.mutable_memory() = memory_digest_.summary();
@@ -282,6 +291,10 @@ std::optional<vm::Stopped> Sender::saved() {
   handover.mutable_levels()->insert(needed.begin(), needed.end());
   stopped.set_machine_state(handover.SerializeAsString());
   return stopped;
+}
+
+Duration Sender::time_to_load() const {
+  return qemu::time_to_load(machine_.spec().qemu(), std::string_view(machine_.accelerator()) == kEmulation);
 }
 
 vm::DeviceStatus& Sender::report() {
@@ -294,14 +307,8 @@ vm::DeviceStatus& Sender::report() {
   } else {
     status.set_dirty_bytes(std::max<uint64_t>(dirty_.at(Time::clock::now(), machine_.pass_began()).count(), 1));
     status.set_stop_copy_bytes(kMachineState.count());
-    const v1::QemuSettings& settings = machine_.spec().qemu();
-    const std::vector<bool> written = machine_.disks().may_need_flush(Time::clock::now());
-    if (flush_ahead_) flush_ahead_->choose(written);
-    // The first status gives the least that any pause will take.
-    const Duration flush = flush_ahead_ ? flush_ahead_->expected(written) : 0s;
-    const bool emulated = std::string_view(machine_.accelerator()) == kEmulation;
-    status.set_stop_us(to_us(flush + time_to_load(settings, emulated)));
-    status.set_resume_us(to_us(time_to_start_queues(settings)));
+    status.set_stop_us(to_us(machine_.flusher().expected(Time::clock::now()) + time_to_load()));
+    status.set_resume_us(to_us(time_to_start_queues(machine_.spec().qemu())));
   }
   return status;
 }

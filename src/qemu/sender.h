@@ -10,7 +10,6 @@
 #include "hypervisor/handover/backend.h"
 #include "qemu/comparison/memory_digest.h"
 #include "qemu/dirty_estimate.h"
-#include "qemu/flush_ahead.h"
 #include "qemu/machine/machine.h"
 #include "qemu/name_check.h"
 #include "qemu/pause_cost.h"
@@ -25,9 +24,7 @@ class Sender final : public handover::Sender {
   void watch(hypervisor::Poller& poller) const;
   void on_wake();
 
-  bool busy() const override {
-    return !machine_.monitor().idle() || read_ || name_check_ || mode_ == Mode::kParking || mode_ == Mode::kClosing;
-  }
+  bool busy() const override;
   std::vector<uint32_t> hung() const override;
   std::string trouble() const override;
   std::string remedy() const override;
@@ -68,6 +65,7 @@ class Sender final : public handover::Sender {
   void receive_unasked();
   size_t take_saved(std::span<std::byte> into);
   void continue_switchover();
+  Duration time_to_load() const;
   vm::DeviceStatus& report();
 
   Machine& machine_;
@@ -77,7 +75,6 @@ class Sender final : public handover::Sender {
   // Each attempt begins with one, and keeps what it found.
   std::optional<NameCheck> name_check_;
   NameCheck::Result images_;
-  std::optional<FlushAhead> flush_ahead_;
   // From prepare_to_stop() until the pause is called off or undone.
   bool pausing_ = false;
   // This is closed once the stream has ended.
@@ -88,7 +85,6 @@ class Sender final : public handover::Sender {
   DirtyEstimate dirty_;
   Time counted_at_{};
   bool continued_ = false;
-  bool awaits_flush_ahead_ = false;
   // Stop-copy is taken as fast as it comes, since QEMU's monitor is blocked meanwhile, and the watchdog needs that.
   // It has each page twice at most.
   std::vector<std::byte> saved_;

@@ -113,7 +113,7 @@ void VmLoop::ping_qemu(const vm::Command& ping) {
     pinging_qemu_ = false;
     handover_.on_command(ping);
   };
-  machine_->disks().count_requests(machine_->monitor());
+  machine_->halts().read_firmware_log(machine_->monitor());
   machine_->monitor().post({.name = "query-status", .on_return = on_return});
 }
 
@@ -161,6 +161,7 @@ bool VmLoop::await_agent() {
 
 void VmLoop::tell_agent(vm::Event event) {
   if (event.has_pong() && machine_) event.set_network_trouble(machine_->network_trouble());
+  if (event.has_pong() && sender_) *event.mutable_halt() = machine_->halts().halt(now());
   const bool shares = event.has_precopying() || event.has_receiving();
   shares ? agent_.share(std::move(event), shared()) : agent_.tell(event);
 }
@@ -220,7 +221,7 @@ bool VmLoop::starting() const {
   if (receiver_) return !machine_->monitor().idle();
   // A QEMU that hangs as it resumes is like one that hangs a moment later. The agent must hear of that.
   if (!machine_ || (machine_->has_run() && machine_->hangs())) return false;
-  return machine_->should_run() && !machine_->running();
+  return machine_->should_run() && !machine_->running() && !machine_->halts().waits_for_room(now());
 }
 
 }  // namespace baton::qemu

@@ -91,7 +91,6 @@ def longest_silence_in_a_migration(guest):
     return longest_silence
 
 
-@pytest.mark.xfail(reason="nothing cuts QEMU's flush short")
 def test_a_pause_keeps_its_budget_though_only_qemus_own_flush_is_slow(guest, disk):
     guest.type("dd if=/bin/busybox of=/dev/vda bs=64k seek=100 count=1 oflag=direct")
     guest.stat()

@@ -1,164 +1,177 @@
-"""Storage reports a lost write once, to a flush that a migration causes. The guest must hear of it."""
+"""Storage reports a lost write once, to whichever sync comes next. The guest must hear of it, and only of that."""
 
 import errno
-import re
 import threading
 import time
-import uuid
 
 import pytest
-from support.cluster import eventually
+from support import faulty_file
+from support.cluster import PATIENCE_S, eventually
 from support.faulty_file import FSYNC, FaultyFile
 from support.real_guests import PATIENT, Guest, fill_with_images, qemu_img
 
-CLOSE = 25
+WRITE = "dd if=/bin/busybox of=/dev/vda bs=4k seek=1600 count=1 oflag=direct 2>/dev/null"
+both_formats = pytest.mark.parametrize("disk", ["raw", "qcow2"], indirect=True)
 
 
-class FailsOneFlush(FaultyFile):
-    """Only QEMU has the file open for writing, and only the flush ahead flushes it without."""
+class FailsOneSync(FaultyFile):
+    """Once it is armed, the next sync for which `is_it()` holds fails, as soon as `may_answer` is set."""
 
-    fails, has_flushed_ahead = None, False
+    is_it, error, write_s = None, errno.EIO, 0
 
     def __init__(self, path):
         super().__init__(path)
-        self.qemu_has_flushed = threading.Event()
+        self.is_failing, self.may_answer = threading.Event(), threading.Event()
+        self.may_answer.set()
+
+    def arm(self, is_it=lambda: True):
+        self.is_it = is_it
 
     def _carry_out(self, operation, arguments):
-        if operation == CLOSE:
-            return self._close(by_qemu=arguments[0])
-        if operation == FSYNC and arguments[0]:
-            self.qemu_has_flushed.set()
-        answer = super()._carry_out(operation, arguments)
-        if operation == FSYNC:
-            self.has_flushed_ahead |= not arguments[0]
-            self._fail_if("pause" if arguments[0] else "flush ahead")
-        return answer
-
-    def _close(self, by_qemu):
-        """The kernel lets no two syncs of a FUSE file overlap, but a close can end after a later sync."""
-        if self.fails == "close" and self.has_flushed_ahead and not by_qemu:
-            self.has_flushed_ahead = False
-            if self.qemu_has_flushed.wait(0.45):
-                time.sleep(2)
-                self._fail_if("close")
-        return b""
-
-    def _fail_if(self, which):
-        if self.fails == which:
-            self.fails = None
-            raise OSError(errno.EIO, "")
+        time.sleep(self.write_s if operation == faulty_file.WRITE else 0)
+        if operation == FSYNC and self.is_it and self.is_it():
+            self.is_it = None
+            self.is_failing.set()
+            self.may_answer.wait(PATIENCE_S)
+            raise OSError(self.error, "")
+        return super()._carry_out(operation, arguments)
 
 
 @pytest.fixture
 def disk(tmp_path, request):
     kind = getattr(request, "param", "raw")
     (tmp_path / "images").mkdir()
-    for name in ("db", "unused"):
+    for name in ("db", "other"):
         qemu_img("create", "-f", kind, fill_with_images(tmp_path / "images") / f"{name}.{kind}", "8M")
-    with FailsOneFlush(tmp_path / f"images/db.{kind}") as faulty:
+    with FailsOneSync(tmp_path / f"images/db.{kind}") as faulty:
         yield faulty
 
 
 @pytest.fixture
 def guest(disk, start_cluster):
+    """It has a write that it has not synced on each disk."""
     cluster = start_cluster("--images", disk.path.parent, "--hosts", 2)
-    guest = Guest(cluster, "db", "--disk", disk.path.name, "--disk", f"unused{disk.path.suffix}")
+    guest = Guest(cluster, "db", "--disk", disk.path.name, "--disk", f"other{disk.path.suffix}")
     guest.boot = guest.stat().boot
-    write_without_a_sync(guest, disk)
+    assert guest.succeeds(f"{WRITE} && {WRITE.replace('vda', 'vdb')}")
     return guest
 
 
-def write_without_a_sync(guest, disk):
-    assert succeeds(guest, "dd if=/bin/busybox of=/dev/vda bs=4k seek=1600 count=1 oflag=direct")
-    disk.qemu_has_flushed.clear()
-
-
-def succeeds(guest, command):
-    tag, console = uuid.uuid4().hex[:8], guest.cluster.dir / guest.shown()["host"] / "run/db/console.log"
-    guest.type(f"{command}; echo {tag}:$?")
-    return eventually(lambda: re.search(rf"{tag}:(\d)".encode(), console.read_bytes()), command)[1] == b"0"
-
-
-def syncs(guest, device="vda"):
+def sync_of(device):
     """It writes nothing, and QEMU skips the flush of a node that it takes for clean."""
-    return succeeds(guest, f"dd if=/dev/null of=/dev/{device} conv=fsync")
+    return f"dd if=/dev/null of=/dev/{device} conv=fsync 2>/dev/null"
 
 
-def assert_stays_until_it_has_heard(guest):
+def turn_cache_off(guest, device="vda"):
+    assert guest.succeeds(f"echo write through > /sys/block/{device}/cache_type")
+
+
+def arm_for_the_pause(guest, disk):
+    """The guest keeps a write in flight, so that its pause has one to flush. It is paused once its console is silent."""
+    console = guest.console_log()
+
+    def is_paused():
+        size, give_up = console.stat().st_size, time.monotonic() + 3
+        while console.stat().st_size == size and time.monotonic() < give_up:
+            time.sleep(0.01)
+        return console.stat().st_size == size
+
+    disk.write_s = 0.2
+    for step in (WRITE, WRITE, "echo; usleep 100000"):
+        assert guest.succeeds(f"until [ -e /enough ]; do {step}; done & true")
+    disk.arm(is_paused)
+
+
+def assert_moves(guest):
+    guest.cluster.run("migrate", "db", *PATIENT)
+    assert guest.stat().boot == guest.boot
+    assert guest.succeeds("dd if=/dev/vda bs=4k skip=1600 count=1 iflag=direct | cmp -n 4096 - /bin/busybox")
+
+
+def assert_stays_until_it_has_heard(guest, request=sync_of("vda")):
+    assert guest.succeeds("touch /enough; wait; true")
     refused = guest.cluster.json("migrate", "db", *PATIENT, status=1)
     assert "failed to flush a disk" in refused["failure"]["detail"]
-    assert syncs(guest, "vdb")
-    assert not syncs(guest)
-    eventually(lambda: syncs(guest), "the disk to work again")
-    guest.cluster.run("migrate", "db", *PATIENT)
-    assert guest.stat().boot == guest.boot
-    assert succeeds(guest, "dd if=/dev/vda bs=4k skip=1600 count=1 iflag=direct | cmp -n 4096 - /bin/busybox")
+    assert guest.succeeds(sync_of("vdb"))
+    assert not guest.succeeds(request)
+    assert guest.succeeds(request)
+    assert_moves(guest)
 
 
-@pytest.mark.parametrize("disk", ["raw", "qcow2"], indirect=True)
+@both_formats
 @pytest.mark.parametrize("flush", ["pause", "flush ahead"])
 def test_the_guests_next_sync_fails_and_it_moves_only_after_that(guest, disk, flush):
-    disk.fails = flush
+    arm_for_the_pause(guest, disk) if flush == "pause" else disk.arm()
     guest.cluster.run("migrate", "db", *PATIENT, status=1)
-    assert not disk.fails
+    assert disk.is_failing.is_set()
     assert_stays_until_it_has_heard(guest)
 
 
-def test_a_flush_that_fails_after_its_pause_was_called_off_is_passed_on(guest, disk):
-    disk.fails, disk.writers_flush_s = "pause", 4
+@pytest.mark.parametrize("flush", ["pause", "flush ahead"])
+def test_a_flush_that_fails_after_its_migration_was_cancelled_is_passed_on(guest, disk, flush):
+    disk.may_answer.clear()
+    arm_for_the_pause(guest, disk) if flush == "pause" else disk.arm()
     migration = guest.cluster.json("migrate", "db", *PATIENT, "--no-wait")["name"]
-    eventually(disk.qemu_has_flushed.is_set, "the pause")
-    guest.cluster.run("migration", "cancel", migration, status=None)
+    eventually(disk.is_failing.is_set, "the flush")
+    guest.cluster.run("migration", "cancel", migration, "--no-wait")
+    if flush == "flush ahead":
+        guest.cluster.await_state("migration", migration, "FAILED")
+    disk.may_answer.set()
     guest.cluster.await_state("migration", migration, "FAILED")
-    disk.writers_flush_s = 0
     assert_stays_until_it_has_heard(guest)
 
 
-def test_a_guest_does_not_leave_while_a_flush_ahead_may_yet_fail(guest, disk):
-    disk.fails = "close"
-    # A pause may fall between two flushes, and then none fails.
-    for _ in range(6):
-        source = guest.shown()["host"]
-        guest.cluster.run("migrate", "db", *PATIENT, status=None)
-        if guest.shown()["host"] == source:
-            return assert_stays_until_it_has_heard(guest)
-        time.sleep(2.5)
-        assert disk.fails
-        write_without_a_sync(guest, disk)
+@both_formats
+def test_a_sync_that_follows_a_failing_flush_at_once_fails_and_the_guest_runs_meanwhile(guest, disk):
+    disk.may_answer.clear()
+    disk.arm()
+    guest.cluster.run("migrate", "db", *PATIENT, "--no-wait")
+    eventually(disk.is_failing.is_set, "the flush ahead")
+    assert guest.succeeds(f"({sync_of('vda')} && touch /deceived) & true")
+    assert guest.succeeds("until grep -qs '(dd) D' /proc/[0-9]*/stat; do :; done")
+    assert guest.shown()["host"] == "host-0"
+    disk.may_answer.set()
+    assert guest.succeeds("wait; [ ! -e /deceived ]")
 
 
-def test_a_disk_that_was_synced_long_ago_is_not_flushed_ahead(guest, disk):
-    assert syncs(guest)
-    # A write counts as recent for 10 s after the source has seen it.
-    time.sleep(20)
-    disk.fails = "flush ahead"
-    guest.cluster.run("migrate", "db", *PATIENT)
-    assert disk.fails
-    assert syncs(guest)
+@both_formats
+def test_a_guest_whose_cache_is_off_hears_of_a_lost_write_from_its_next(guest, disk):
+    turn_cache_off(guest)
+    disk.arm()
+    guest.cluster.run("migrate", "db", *PATIENT, status=1)
+    assert_stays_until_it_has_heard(guest, WRITE)
 
 
-@pytest.mark.parametrize("disk", ["raw", "qcow2"], indirect=True)
-def test_a_failed_flush_does_not_hold_a_guest_whose_write_cache_is_off(guest, disk):
-    assert syncs(guest)
-    assert succeeds(guest, "echo write through > /sys/block/vda/cache_type")
-    write_without_a_sync(guest, disk)
-    disk.fails = "flush ahead"
-    guest.cluster.run("migrate", "db", *PATIENT)
-    assert not disk.fails
-    assert guest.stat().boot == guest.boot
+@both_formats
+def test_a_passing_error_does_not_harm_a_guest_whose_cache_is_off(guest, disk):
+    turn_cache_off(guest)
+    assert guest.succeeds(WRITE)
+    disk.arm()
+    assert_moves(guest)
+    disk.arm(None)
+    assert guest.succeeds(WRITE)
+
+
+@both_formats
+def test_a_passing_error_does_not_harm_a_guest_that_has_just_synced(guest, disk):
+    assert guest.succeeds(f"{WRITE} conv=fsync")
+    disk.arm()
+    assert_moves(guest)
+    assert not disk.is_failing.is_set()
+    assert guest.succeeds(sync_of("vda"))
 
 
 def test_a_disk_whose_write_cache_is_off_excuses_no_other(guest, disk):
-    assert succeeds(guest, "echo write through > /sys/block/vdb/cache_type")
-    disk.fails = "flush ahead"
+    turn_cache_off(guest, "vdb")
+    disk.arm()
     guest.cluster.run("migrate", "db", *PATIENT, status=1)
     assert_stays_until_it_has_heard(guest)
 
 
-@pytest.mark.xfail(strict=True, reason="QEMU's counts do not show that a recent write came before the latest sync")
-def test_a_failed_flush_ahead_does_not_harm_a_guest_that_syncs_each_write(guest, disk):
-    write = "dd if=/init of=/dev/vda bs=4k seek=1600 count=1 oflag=direct conv=fsync 2>&-"
-    assert succeeds(guest, f"(while {write}; do sleep 1; done; touch /told) & sleep 2")
-    disk.fails = "flush ahead"
-    guest.cluster.run("migrate", "db", *PATIENT)
-    assert succeeds(guest, "sleep 2; [ ! -e /told ]")
+@pytest.mark.parametrize("error", [errno.EIO, errno.ENOSPC], ids=errno.errorcode.get)
+def test_a_failure_of_the_guests_own_sync_is_heard_once_and_is_never_tried_again_for_it(guest, disk, error):
+    disk.error = error
+    disk.arm()
+    assert not guest.succeeds(sync_of("vda"))
+    assert guest.succeeds(sync_of("vda"))
+    assert_moves(guest)

@@ -211,3 +211,43 @@ def test_a_qcow2_disk_is_not_opened_raw_through_a_link(cluster, images, file):
     create(cluster, "db", "--disk", "link.qcow2")
     cluster.run("vm", "delete", "db")
     assert "must end in .qcow2" in refusal(cluster, "db", "--disk", "link.raw")
+
+
+@pytest.mark.parametrize("image", ["kernel", "initrd"])
+def test_a_guest_whose_boot_file_is_written_over_reboots_as_it_was_and_stays_until_that_is_undone(
+    cluster, images, image
+):
+    guest, original = Guest(cluster, "db"), (images / image).read_bytes()
+    boot, qemus = guest.stat().boot, guest.qemu_pids()
+    (images / image).write_bytes(b"the start of a copy")
+    guest.type("reboot -f")
+    eventually(lambda: guest.stat().boot != boot, "the reboot")
+    assert guest.qemu_pids() == qemus
+    (images / image).write_bytes(original[:-1] + bytes([original[-1] ^ 1]))
+    assert (
+        f"image {image} has been written over" in cluster.json("migrate", "db", *PATIENT, status=1)["failure"]["detail"]
+    )
+    (images / image).write_bytes(original)
+    cluster.run("migrate", "db", *PATIENT)
+
+
+def test_a_guest_does_not_move_onto_a_disk_that_is_smaller_than_it_was_told(cluster, images):
+    create(cluster, "db", "--disk", "db.raw")
+    os.truncate(images / "db.raw", 2**19)
+    assert "db.raw has been made smaller" in cluster.json("migrate", "db", *PATIENT, status=1)["failure"]["detail"]
+    os.truncate(images / "db.raw", 2**21)
+    cluster.run("migrate", "db", *PATIENT)
+
+
+def test_an_image_of_another_format_is_refused_by_name_unless_it_is_only_data(cluster, images):
+    for kind, name in {"vmdk": "VMDK", "vdi": "VDI", "vhdx": "VHDX", "vpc": "VHD", "qed": "QED"}.items():
+        qemu_img("create", "-f", kind, images / f"{kind}.img", "1M")
+        assert f"is in the {name} format" in refusal(cluster, kind, "--disk", f"{kind}.img")
+    archive = Path(shutil.make_archive(images / "files", "gztar", images, "db.raw")).name
+    assert "is an archive (gzip)" in refusal(cluster, "packed", "--disk", f"{archive},readonly")
+    create(cluster, "db", "--disk", "db.raw", "--disk", f"{archive},readonly")
+    cluster.run("vm", "stop", "db", "--force")
+    # A guest may write what it likes to its own disk.
+    (images / "db.raw").write_bytes((images / "vmdk.img").read_bytes())
+    cluster.run("vm", "start", "db")
+    cluster.run("migrate", "db", *PATIENT)

@@ -1,4 +1,4 @@
-"""A FUSE mount over one file, whose reads can fail and whose flushes can be slow."""
+"""A FUSE mount over one file, whose reads and writes can fail and whose flushes can be slow."""
 
 import contextlib
 import ctypes
@@ -20,6 +20,7 @@ class FaultyFile:
         self.reads_to_fail = self.failed_reads = self.flush_s = self.next_read_s = 0
         # Added for a descriptor that is open for writing.
         self.writers_flush_s = 0
+        self.is_full = False
 
     def __enter__(self):
         if os.geteuid() != 0 or not os.access("/dev/fuse", os.W_OK):
@@ -65,6 +66,8 @@ class FaultyFile:
             raise OSError(errno.ENOSYS, "")
         _, offset, size = struct.unpack_from("<QQI", arguments)
         if operation == WRITE:
+            if self.is_full:
+                raise OSError(errno.ENOSPC, "")
             return struct.pack("<2I", os.pwrite(self.file, arguments[40:], offset), 0)
         delay, self.next_read_s = self.next_read_s, 0
         time.sleep(delay)

@@ -108,6 +108,23 @@ class Guest:
         """Its shell must have started."""
         self.cluster.run("vm", "console", self.name, input=f"{command}\n")
 
+    def begin(self, command):
+        """Returns a function that waits for the command to end, on any host, and says whether it succeeded."""
+        tag = uuid.uuid4().hex[:8]
+        self.type(f"{command}; echo {tag}:$?")
+
+        def status():
+            with contextlib.suppress(FileNotFoundError):
+                return re.search(rf"{tag}:(\d)".encode(), self.console_log().read_bytes())
+
+        return lambda: eventually(status, command)[1] == b"0"
+
+    def succeeds(self, command):
+        return self.begin(command)()
+
+    def console_log(self):
+        return self.cluster.dir / self.shown()["host"] / "run" / self.name / "console.log"
+
     def stat(self):
         return Stat(*map(int, self.ask("stat").split()[1:]))
 

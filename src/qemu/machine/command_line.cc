@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "qemu/machine/halt_watch.h"
 #include "qemu/settings/settings.h"
 
 namespace baton::qemu {
@@ -18,21 +19,32 @@ void add_memory(CommandLine& command, uint64_t bytes, int file) {
 
 void add_disk(CommandLine& command, const Disks::Disk& disk, int boot_index) {
   command.add("-blockdev", disk.options.dump());
-  // The guest hears of an error. By default QEMU would stop it instead, which also opens the gate.
-  command.add("-device", fmt::format("virtio-blk-pci,id={},drive={},bootindex={},werror=report,rerror=report",
+  // The guest hears of every error but a lack of room, for which QEMU pauses it.
+  command.add("-device", fmt::format("virtio-blk-pci,id={},drive={},bootindex={},werror=enospc,rerror=report",
                                      disk.device, disk.node(), boot_index));
 }
 
 // QEMU is given no name, which might lead to another file by the time that it looks.
 void add_images(CommandLine& command, const v1::QemuSettings& settings, std::span<const ImageFile> images) {
   for (const ImageFile& image : images) {
-    command.pass(image.descriptor.get());
-    command.files.push_back({image.descriptor.get(), image.is_written()});
-    command.names.emplace(image.lasting_path(), image.name);
-    if (image.use == ImageFile::Use::kKernel) command.add("-kernel", image.lasting_path());
-    if (image.use == ImageFile::Use::kInitrd) command.add("-initrd", image.lasting_path());
+    const std::string path =
+        "/proc/self/fd/" + command.pass(image.boot_file ? image.boot_file->copy() : image.descriptor.get());
+    command.names.emplace(path, image.name);
+    if (image.is_disk()) command.files.push_back({image.descriptor.get(), image.is_written()});
+    if (image.use == ImageFile::Use::kKernel) command.add("-kernel", path);
+    if (image.use == ImageFile::Use::kInitrd) command.add("-initrd", path);
   }
   if (!settings.kernel().empty()) command.add("-append", settings.command_line());
+}
+
+// Neither device has any state to migrate, or a PCI slot.
+void add_signs_of_failure(CommandLine& command, const v1::QemuSettings& settings) {
+  command.add("-chardev", fmt::format("ringbuf,id={},size=64", kFirmwareLog));
+  command.add("-device", fmt::format("isa-debugcon,iobase=0x402,chardev={}", kFirmwareLog));
+  if (settings.hardware_version() == 0) return;
+  // What follows a panic, such as a reboot, stays the guest's choice.
+  command.add("-device", "pvpanic");
+  command.add("-action", "panic=none");
 }
 
 }  // namespace
@@ -64,6 +76,7 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
   add_images(command, settings, attachments.images);
   for (int boot_index = 0; const Disks::Disk& disk : attachments.disks) add_disk(command, disk, ++boot_index);
   command.add("-device", "virtio-rng-pci");
+  add_signs_of_failure(command, settings);
   if (incoming) command.add("-incoming", "defer");
   return command;
 }

@@ -3,16 +3,29 @@
 
 #include <fmt/core.h>
 
+#include "qemu/disk/flusher.h"
 #include "qemu/machine/images.h"
 
 namespace baton::qemu {
+namespace {
+
+Monitor::Command export_of(const Disks::Disk& disk) {
+  return {.name = "block-export-add",
+          .arguments = {{"type", "nbd"},
+                        {"id", disk.node()},
+                        {"name", disk.device},
+                        {"node-name", disk.node()},
+                        {"allow-inactive", true}}};
+}
+
+}  // namespace
 
 Disks::Disks(std::span<const ImageFile> images) {
   for (const ImageFile& image : images) {
     if (!image.is_disk()) continue;
     nlohmann::json options = block_device(image);
     options["node-name"] = fmt::format("disk{}", disks_.size());
-    disks_.push_back({fmt::format("virtio-disk{}", disks_.size()), std::move(options)});
+    disks_.push_back({fmt::format("virtio-disk{}", disks_.size()), std::move(options), image.name});
   }
 }
 
@@ -35,30 +48,22 @@ void Disks::check(Monitor& monitor, const Done& done) {
       {.name = "query-named-block-nodes", .arguments = {{"flat", true}}, .on_return = on_nodes, .on_error = on_error});
 }
 
-void Disks::count_requests(Monitor& monitor) {
-  const auto on_return = [this](const nlohmann::json& devices) {
-    for (const nlohmann::json& device : devices) {
-      const auto disk = std::ranges::find(disks_, device.value("node-name", ""), &Disk::node);
-      if (disk == disks_.end()) continue;
-      const uint64_t writes = device.at("stats").at("wr_operations");
-      const uint64_t flushes = device.at("stats").at("flush_operations");
-      if (std::exchange(disk->writes, writes) != writes) {
-        disk->written_at = Time::clock::now();
-        disk->flushed = false;
-      }
-      disk->flushed |= std::exchange(disk->flushes, flushes) != flushes;
-    }
-  };
-  if (!disks_.empty()) monitor.post({.name = "query-blockstats", .on_return = on_return});
+void Disks::start_exports(Monitor& monitor, const hypervisor::RunFolder& folder) const {
+  if (written().empty()) return;
+  const Descriptor listener = folder.listen(kExportSocket);
+  monitor.post({.name = "getfd", .arguments = {{"fdname", "exports"}}, .descriptor = listener.get()});
+  monitor.post({.name = "nbd-server-start", .arguments = {{"addr", {{"type", "fd"}, {"data", {{"str", "exports"}}}}}}});
+  for (const Disk& disk : disks_) {
+    if (disk.is_written()) monitor.post(export_of(disk));
+  }
 }
 
-std::vector<bool> Disks::may_need_flush(Time now) const {
-  // A guest that has written so lately may well do so again before its pause.
-  const Time lately = now - 10s;
-  std::vector<bool> needs(disks_.size());
-  std::transform(disks_.begin(), disks_.end(), needs.begin(),
-                 [lately](const Disk& disk) { return !disk.flushed || disk.written_at > lately; });
-  return needs;
+std::vector<std::string> Disks::written() const {
+  std::vector<std::string> devices;
+  for (const Disk& disk : disks_) {
+    if (disk.is_written()) devices.push_back(disk.device);
+  }
+  return devices;
 }
 
 // The new node is inactive until the next `cont`, so it needs none of the locks that the old one still has.
@@ -71,7 +76,8 @@ void Disks::replace(Monitor& monitor, Disk& disk, const Done& done) {
     monitor.post(
         {.name = "blockdev-del", .arguments = {{"node-name", node}}, .on_return = on_answer, .on_error = on_answer});
   };
-  const auto on_attached = [&disk, next, remove](const nlohmann::json&) {
+  const auto on_attached = [&monitor, &disk, next, remove](const nlohmann::json&) {
+    if (next.is_written()) monitor.post(export_of(next));
     remove(std::exchange(disk, next).node(), "a disk had to be opened again");
   };
   const auto on_opened = [&monitor, next, remove, on_attached](const nlohmann::json&) {
@@ -81,6 +87,10 @@ void Disks::replace(Monitor& monitor, Disk& disk, const Done& done) {
          .on_return = on_attached,
          .on_error = std::bind_front(remove, next.node())});
   };
+  // It keeps the old node in use. It is gone already if an earlier try has failed.
+  monitor.post({.name = "block-export-del",
+                .arguments = {{"id", disk.node()}, {"mode", "hard"}},
+                .on_error = [](const std::string&) {}});
   monitor.post({.name = "blockdev-add", .arguments = next.options, .on_return = on_opened, .on_error = done});
 }
 

@@ -6,6 +6,7 @@
 
 #include <span>
 
+#include "hypervisor/ipc/run_folder.h"
 #include "qemu/machine/image_file.h"
 #include "qemu/machine/monitor.h"
 
@@ -19,13 +20,11 @@ class Disks {
     // The id of its virtio device, and QEMU's BlockdevOptions for its present node.
     std::string device;
     nlohmann::json options;
-    // The guest's requests as last counted; when a count last found writes, and whether one has found a flush since.
-    uint64_t writes = 0;
-    uint64_t flushes = 0;
-    Time written_at = Time::min();
-    bool flushed = true;
+    // As the spec names it.
+    std::string image;
 
     std::string node() const { return options.at("node-name"); }
+    bool is_written() const { return !options.at("read-only"); }
   };
 
   explicit Disks(std::span<const ImageFile> images);
@@ -37,11 +36,11 @@ class Disks {
   // Ends the suspicion if every node has its driver. Otherwise it tries to replace one, and must be called again.
   void check(Monitor& monitor, const Done& done);
 
-  // QEMU flushes only a disk that was written after its last flush. It does not say which those are, so call this
-  // often.
-  void count_requests(Monitor& monitor);
-  // For each disk.
-  std::vector<bool> may_need_flush(Time now) const;
+  // The ids of the devices that the guest may write.
+  std::vector<std::string> written() const;
+  // Has QEMU's NBD server offer those to a Flusher, read-only. Call it before the guest runs, since QEMU waits for all
+  // requests in flight to do that.
+  void start_exports(Monitor& monitor, const hypervisor::RunFolder& folder) const;
 
  private:
   void replace(Monitor& monitor, Disk& disk, const Done& done);

@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr unsigned kWanted = STATX_TYPE | STATX_INO | STATX_BTIME | STATX_NLINK;
+constexpr unsigned kWanted = STATX_TYPE | STATX_INO | STATX_BTIME | STATX_NLINK | STATX_SIZE;
 
 vm::FileIdentity identity_in(const struct statx& status) {
   vm::FileIdentity identity;
@@ -55,7 +55,9 @@ ImageFile ImageFile::open(const fs::path& folder, const std::string& name, Use u
   if (!image.descriptor || !S_ISREG(status_of(image).stx_mode)) {
     throw std::runtime_error(fmt::format("there is no image {} in {}; copy it there", name, folder.string()));
   }
-  image.first_identity = identity_in(status_of(image));
+  const struct statx status = status_of(image);
+  image.first_identity = identity_in(status);
+  image.first_size = status.stx_size;
   image.path = fs::canonical(named);
   if (!fs::equivalent(image.path, image.lasting_path())) {
     throw std::runtime_error(fmt::format("image {} was replaced as it was opened", name));

@@ -6,6 +6,7 @@
 
 #include "base/descriptor.h"
 #include "baton/vm.pb.h"
+#include "qemu/disk/boot_file.h"
 
 namespace baton::qemu {
 
@@ -40,6 +41,9 @@ struct ImageFile {
   // With O_PATH, so that closing it never waits for the storage.
   Descriptor descriptor;
   vm::FileIdentity first_identity;
+  uint64_t first_size = 0;
+  // Of a kernel or an initrd, once Images has it.
+  std::optional<BootFile> boot_file;
 };
 
 }  // namespace baton::qemu

@@ -1,52 +1,32 @@
 // Checks each image's users and header before QEMU sees it.
 #include "qemu/machine/images.h"
 
-#include <endian.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 
 #include "base/descriptor.h"
 #include "base/system_error.h"
+#include "qemu/disk/formats.h"
 
 namespace baton::qemu {
 namespace {
 
 namespace fs = std::filesystem;
 
-// The start of a qcow2 file. Its numbers are big-endian.
-struct Qcow2Header {
-  static constexpr uint32_t kMagic = 0x514649fb;
-  static constexpr uint64_t kExternalDataFile = 1 << 2;
-
-  uint32_t magic;
-  uint32_t version;
-  uint64_t backing_file_offset;
-  std::array<uint64_t, 7> other_fields;
-  // From version 3.
-  uint64_t incompatible_features;
-
-  bool is_qcow2() const { return be32toh(magic) == kMagic; }
-  bool names_another_file() const {
-    return backing_file_offset != 0 ||
-           (be32toh(version) >= 3 && (be64toh(incompatible_features) & kExternalDataFile) != 0);
-  }
-};
-
-void check_format(const ImageFile& disk, const ImageUsers& users) {
-  const bool qcow2 = disk.is_qcow2();
+// `is_data`: the guest only reads it, and does not boot from it.
+void check_format(const ImageFile& disk, const ImageUsers& users, bool incoming, bool is_data) {
   // A guest may write what it likes to its raw disk, and must not make itself impossible to move.
-  if (!qcow2 && users.is_written_as_raw(disk)) return;
-  const Descriptor file = disk.open_to_read();
-  Qcow2Header header{};
-  if (::pread(file.get(), &header, sizeof header, 0) < 0) throw_system_error("cannot read image " + disk.name);
-  if (header.is_qcow2() != qcow2) {
-    throw std::runtime_error(fmt::format("image {} is {}qcow2; a name must end in .qcow2 exactly if the image is one",
-                                         disk.name, qcow2 ? "not " : ""));
+  if (!disk.is_qcow2() && users.is_written_as_raw(disk)) return;
+  std::string header(kImageHeaderSize, '\0');
+  if (::pread(disk.open_to_read().get(), header.data(), header.size(), 0) < 0) {
+    throw_system_error("cannot read image " + disk.name);
   }
-  if (qcow2 && header.names_another_file()) {
-    throw std::runtime_error(
-        fmt::format("image {} needs a backing file or a data file; make it whole with qemu-img convert", disk.name));
-  }
+  std::string problem = problem_with_foreign_format(header, disk.name);
+  if (problem.empty() && !is_data) problem = problem_with_archive(header, disk.name);
+  // A guest that has had it as a raw disk keeps it.
+  if (!problem.empty() && !disk.is_qcow2() && (incoming || users.is_recorded(disk))) problem.clear();
+  if (problem.empty()) problem = problem_with_qcow2(header, disk.name, disk.is_qcow2());
+  if (!problem.empty()) throw std::runtime_error(problem);
 }
 
 // Without the page cache, no host can read what another has since overwritten. Where a file system cannot do without
@@ -60,6 +40,7 @@ std::shared_ptr<const std::vector<ImageFile>> open_all(const fs::path& folder, c
   auto files = std::make_shared<std::vector<ImageFile>>();
   if (!settings.kernel().empty()) files->push_back(ImageFile::open(folder, settings.kernel(), Use::kKernel));
   if (!settings.initrd().empty()) files->push_back(ImageFile::open(folder, settings.initrd(), Use::kInitrd));
+  for (ImageFile& file : *files) file.boot_file.emplace(file.open_to_read(), file.name);
   for (const v1::QemuDisk& disk : settings.disks()) {
     files->push_back(ImageFile::open(folder, disk.image(), disk.read_only() ? Use::kReadOnlyDisk : Use::kDisk));
   }
@@ -73,6 +54,7 @@ nlohmann::json block_device(const ImageFile& disk) {
                          {"read-only", !disk.is_written()},
                          {"cache", {{"direct", allows_direct_io(disk)}}},
                          {"file", {{"driver", "file"}, {"filename", disk.lasting_path()}}}};
+  if (disk.is_written()) options["discard"] = "unmap";
   if (disk.is_qcow2()) options["backing"] = nullptr;
   return options;
 }
@@ -88,7 +70,8 @@ Images::Images(fs::path folder, const VmName& vm, const v1::QemuSettings& settin
     } else if (const std::string conflict = users_.conflict_over(image); !conflict.empty()) {
       throw std::runtime_error(conflict);
     }
-    if (image.is_disk()) check_format(image, users_);
+    const bool is_data = !image.is_written() && &image != &files_->front();
+    if (image.is_disk()) check_format(image, users_, incoming, is_data);
   }
 }
 

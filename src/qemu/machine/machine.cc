@@ -19,6 +19,7 @@ constexpr Duration kAskAgainAfter = 1ms;
 // A guest that has just arrived may be refused because its disks are still locked, or its storage is away. It may be
 // the only copy, so QEMU is asked until the agent says otherwise, but less often, and the log says why.
 constexpr Duration kLongRefusal = 1s;
+constexpr Duration kLookForRoomEvery = 1s;
 // A guest that is booting does not notice the button.
 constexpr Duration kPressAgainAfter = 3s;
 // An emulator translates all of an arriving guest's code afresh. Its clients should not wait behind the code by which
@@ -44,6 +45,10 @@ nlohmann::json parameters() {
           {"downtime-limit", 1},
           {"avail-switchover-bandwidth", kLeftAtEndOfPass * 1000},
           {"announce-rounds", 1}};
+}
+
+hypervisor::RunFolder run_folder(const hypervisor::VmArguments& arguments) {
+  return hypervisor::RunFolder(arguments.run_dir / arguments.vm.value);
 }
 
 std::string threads_of(pid_t process) {
@@ -88,7 +93,9 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
       images_(arguments.image_dir, arguments.vm, spec_.qemu(), incoming),
       disks_(*images_.files()),
       process_(command_line(device_port, incoming)),
-      monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)) {
+      monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)),
+      syncs_(process_.pid(), process_.take_sync_calls(), disks_.written().size()),
+      flusher_(run_folder(arguments), disks_.written(), syncs_) {
   const auto on_vcpus = [this](const nlohmann::json& vcpus) {
     std::set<pid_t> threads;
     for (const auto& vcpu : vcpus) threads.insert(vcpu.at("thread-id").get<pid_t>());
@@ -100,6 +107,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
   };
   monitor_.post({.name = "migrate-set-capabilities", .arguments = capabilities()});
   monitor_.post({.name = "migrate-set-parameters", .arguments = parameters()});
+  disks_.start_exports(monitor_, run_folder(arguments));
   if (incoming) set_links(/*up=*/false);
   monitor_.post({.name = "query-cpus-fast", .on_return = on_vcpus});
 }
@@ -121,7 +129,8 @@ void Machine::watch(hypervisor::Poller& poller) const {
     nic.watch(poller);
     if (may_wait_for_nics()) poller.wake_by(nic.next_look());
   }
-  flush_errors_.watch(poller);
+  syncs_.watch(poller);
+  flusher_.watch(poller);
   if (needs_cont()) poller.wake_by(std::max(continue_at_, Time::clock::now()));
   poller.wake_by(guest_announces_at_);
   if (!hangs()) poller.wake_by(hangs_at());
@@ -155,15 +164,12 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   }
   console_.on_wake(poller);
   if (poller.ready(process_.errors_fd())) read_errors();
-  try {
-    if (poller.ready(monitor_.fd())) monitor_.on_readable();
-  } catch (const Monitor::Closed&) {
-    console_.flush();
-    const std::string how = process_.describe_exit();
-    if (powered_off_) throw PoweredOff{};
-    throw std::runtime_error(how);
-  }
-  flush_errors_.on_wake(poller, disks_are_active_);
+  syncs_.start();
+  const std::vector<SyncRelay::Call> failed_syncs = syncs_.take_failed_calls(poller);
+  // QEMU says STOP before it flushes for that. So while it runs, and was asked for no flush, a sync is the guest's.
+  if (poller.ready(monitor_.fd()) || !failed_syncs.empty()) read_monitor();
+  if (!failed_syncs.empty()) syncs_.fail(failed_syncs, /*guest_hears=*/running() && !flusher_.is_flushing());
+  flusher_.on_wake(poller);
   throttle_.on_wake(running());
   keep_running();
   if (Time::clock::now() >= guest_announces_at_) have_guest_announce();
@@ -171,21 +177,26 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   if (running() && monitor_.idle() && Time::clock::now() >= press_power_button_at_) press_power_button();
 }
 
+void Machine::read_monitor() {
+  try {
+    monitor_.on_readable();
+  } catch (const Monitor::Closed&) {
+    console_.flush();
+    const std::string how = process_.describe_exit();
+    if (powered_off_) throw PoweredOff{};
+    throw std::runtime_error(how);
+  }
+}
+
 void Machine::read_errors() {
   constexpr size_t kLongestLine = 1024;
   for (const char letter : process_.read_errors()) {
     if (letter == '\n') {
-      on_error_line(std::exchange(error_line_, {}));
+      log::info("qemu_said", {{"vm", arguments_.vm.value}, {"detail", std::exchange(error_line_, {})}});
     } else if (error_line_.size() < kLongestLine) {
       error_line_ += letter;
     }
   }
-}
-
-void Machine::on_error_line(const std::string& line) {
-  if (line.ends_with(kFlushSucceeded)) return;
-  log::info("qemu_said", {{"vm", arguments_.vm.value}, {"detail", line}});
-  if (line.find(kFlushTrace) != std::string::npos) flush_errors_.report_all();
 }
 
 void Machine::run(const std::string& from) {
@@ -217,10 +228,8 @@ void Machine::have_guest_announce() {
   monitor_.post({.name = "announce-self", .arguments = {{"initial", 50}, {"step", 100}, {"max", 550}, {"rounds", 5}}});
 }
 
-// The guest must not run between a flush that fails and the node that passes its error on.
 bool Machine::needs_cont() const {
-  if (stopping_ || (disks_are_active_ && flush_errors_.is_pending())) return false;
-  return should_run_ && images_.taken() && !running() && !continuing_;
+  return should_run_ && images_.taken() && !running_ && !stopping_ && !continuing_;
 }
 
 void Machine::keep_running() {
@@ -235,8 +244,7 @@ void Machine::keep_running() {
   const auto on_return = [this](const nlohmann::json&) {
     continuing_ = false;
     has_run_ = true;
-    disks_are_active_ = true;
-    continue_at_ = Time::clock::now() + kAskAgainAfter;
+    continue_at_ = std::max(continue_at_, Time::clock::now() + kAskAgainAfter);
     refusing_since_ = kNever;
   };
   monitor_.post({.name = "cont", .on_return = on_return, .on_error = std::bind_front(&Machine::on_cont_refused, this)});
@@ -264,10 +272,7 @@ void Machine::stop() {
   history_.on_asked_to_stop();
   throttle_.on_wake(/*runs=*/false);
   for (Nic& nic : nics_) nic.start_recording();
-  const auto on_answer = [this](const auto& /*answer*/) {
-    stopping_ = false;
-    read_errors();
-  };
+  const auto on_answer = [this](const auto& /*answer*/) { stopping_ = false; };
   monitor_.post({.name = "stop", .on_return = on_answer, .on_error = on_answer});
 }
 
@@ -292,7 +297,6 @@ void Machine::migrate(const std::string& command, const Descriptor& socket) {
 }
 
 void Machine::continue_migration() {
-  disks_are_active_ = false;
   disks_.suspect();
   // It is refused only if the migration has failed meanwhile.
   monitor_.post(
@@ -315,7 +319,7 @@ void Machine::on_event(const std::string& name, const nlohmann::json& data) {
   if (name == "MIGRATION") migration_ = data.at("status");
   if (name == "SHUTDOWN") powered_off_ = data.at("guest");
   if (name == "BLOCK_IMAGE_CORRUPTED") has_corrupt_disk_ |= data.value("fatal", false);
-  if (name == "BLOCK_IO_ERROR") flush_errors_.on_guests_io_error();
+  halts_.on_event(Time::clock::now(), name, data);
   if (name == "MIGRATION_PASS") {
     ++passes_;
     pass_began_ = Time::clock::now();
@@ -324,11 +328,14 @@ void Machine::on_event(const std::string& name, const nlohmann::json& data) {
   running_ = name == "RESUME";
   if (running_) return history_.on_running();
   console_.flush();
-  history_.on_stopped();
+  if (stopping_) return history_.on_stopped();
+  // QEMU has stopped the guest by itself, as it does when a write finds no room.
+  continue_at_ = Time::clock::now() + kLookForRoomEvery;
 }
 
 void Machine::hurry(bool in_pause) {
   if (std::exchange(hurried_, in_pause) == in_pause) return;
+  for (const pid_t id : syncs_.threads()) set_haste(in_pause ? Haste::kInPause : Haste::kShortTurns, id);
   std::error_code error;
   for (const auto& thread : std::filesystem::directory_iterator(threads_of(process_.pid()), error)) {
     const pid_t id = std::stoi(thread.path().filename());

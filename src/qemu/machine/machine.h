@@ -4,9 +4,11 @@
 #include "baton/v1/spec.pb.h"
 #include "hypervisor/ipc/poller.h"
 #include "hypervisor/ipc/vm_arguments.h"
+#include "qemu/disk/flusher.h"
+#include "qemu/disk/sync_relay.h"
 #include "qemu/machine/console.h"
 #include "qemu/machine/disks.h"
-#include "qemu/machine/flush_errors.h"
+#include "qemu/machine/halt_watch.h"
 #include "qemu/machine/images.h"
 #include "qemu/machine/monitor.h"
 #include "qemu/machine/run_history.h"
@@ -36,8 +38,10 @@ class Machine {
   // The file of the guest's memory. Only with compare_memory.
   const Descriptor& memory() const { return memory_; }
   const Images& images() const { return images_; }
-  Disks& disks() { return disks_; }
-  const FlushErrors& flush_errors() const { return flush_errors_; }
+  const Disks& disks() const { return disks_; }
+  const SyncRelay& syncs() const { return syncs_; }
+  Flusher& flusher() { return flusher_; }
+  HaltWatch& halts() { return halts_; }
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }
   std::vector<Nic>& nics() { return nics_; }
@@ -69,8 +73,7 @@ class Machine {
 
   // `command` is migrate or migrate-incoming, and QEMU gets a copy of the socket for it.
   void migrate(const std::string& command, const Descriptor& socket);
-  // The guest has stopped, and no flush has failed that it has not heard of.
-  bool is_flushed() const { return !stopping_ && !flush_errors_.is_pending() && !flush_errors_.is_owed(); }
+  bool is_stopping() const { return stopping_; }
   // Lets a migration that is at pre-switchover deactivate the disks and go on.
   void continue_migration();
   // QEMU's MigrationStatus, since then.
@@ -96,7 +99,7 @@ class Machine {
   void keep_running();
   void on_cont_refused(const std::string& why);
   void read_errors();
-  void on_error_line(const std::string& line);
+  void read_monitor();
   void set_links(bool up);
   void press_power_button();
   void have_guest_announce();
@@ -111,14 +114,15 @@ class Machine {
   Disks disks_;
   Process process_;
   Monitor monitor_;
-  FlushErrors flush_errors_{disks_, monitor_};
+  SyncRelay syncs_;
+  Flusher flusher_;
+  HaltWatch halts_{disks_};
   Throttle throttle_;
 
   bool should_run_ = false;
   bool running_ = false;
   bool has_run_ = false;
   bool insists_ = true;
-  bool disks_are_active_ = false;
   // That command is unanswered.
   bool stopping_ = false;
   bool continuing_ = false;

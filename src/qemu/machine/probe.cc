@@ -66,11 +66,7 @@ Abilities try_accelerator(bool kvm) {
     abilities.features.insert(hardware_feature(version));
   try {
     ask_for_features(monitor, abilities);
-    monitor.post({.name = "stop"});
     await(kTimeToAnswer, "QEMU does not answer", [&] { return monitor.idle(); });
-    if (qemu.read_errors().find(kFlushSucceeded) == std::string::npos) {
-      throw std::runtime_error("this QEMU would hide a disk's errors; install one with the trace backend \"log\"");
-    }
     if (kvm) monitor.post({.name = "cont"});
     if (kvm) await(kTimeToRunFirmware, "a guest's firmware does not run", [&] { return has_reset; });
   } catch (const Monitor::Closed&) {

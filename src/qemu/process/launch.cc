@@ -16,6 +16,7 @@
 #include "base/system_error.h"
 #include "hypervisor/ipc/channel.h"
 #include "hypervisor/ipc/spawn.h"
+#include "qemu/process/diverted_syncs.h"
 
 namespace baton::qemu {
 namespace {
@@ -40,7 +41,7 @@ std::filesystem::path find_qemu() {
 }
 
 [[noreturn]] void become_qemu(pid_t parent, const char* program, const std::vector<char*>& argv,
-                              const std::vector<int>& inherited, int errors, Confinement& confinement) {
+                              const std::vector<int>& inherited, int errors, int handover, Confinement& confinement) {
   // A guest must never run without its watchdog.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
   // If the agent exits while any process of the VM is stopped, the kernel sends them all SIGHUP. To ignore it would not
@@ -52,7 +53,7 @@ std::filesystem::path find_qemu() {
   for (const int fd : {hypervisor::kChannelFd, hypervisor::kAgentListenerFd}) ::fcntl(fd, F_SETFD, FD_CLOEXEC);
   for (const int fd : inherited) ::fcntl(fd, F_SETFD, 0);
   ::dup2(errors, STDERR_FILENO);
-  if (!confinement.enter()) {
+  if (!confinement.enter() || !divert_syncs(handover)) {
     constexpr std::string_view kWhy = "the kernel refused to confine it; allow the agent seccomp and Landlock";
     ::send(errors, kWhy.data(), kWhy.size(), MSG_NOSIGNAL);
     ::_exit(1);
@@ -67,7 +68,6 @@ CommandLine bare_qemu(bool kvm) {
   CommandLine command{{kProgram, "-nodefaults", "-no-user-config", "-S"}};
   command.add("-display", "none");
   command.add("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny");
-  command.add("-trace", std::string(kFlushTrace));
   command.add("-accel", kvm ? "kvm" : "tcg,tb-size=64");
   return command;
 }
@@ -84,10 +84,22 @@ Process::Process(CommandLine command) : names_(command.names) {
 
   const std::filesystem::path program = find_qemu();
   Confinement confinement(program, command.files);
+  auto [handover, their_handover] = hypervisor::socket_pair();
   const pid_t parent = ::getpid();
   pid_ = ::fork();
   if (pid_ < 0) throw_system_error("cannot start QEMU");
-  if (pid_ == 0) become_qemu(parent, program.c_str(), argv, command.descriptors, their_errors.get(), confinement);
+  if (pid_ == 0) {
+    become_qemu(parent, program.c_str(), argv, command.descriptors, their_errors.get(), their_handover.get(),
+                confinement);
+  }
+  their_handover = {};
+  try {
+    sync_calls_ = take_diverted_syncs(pid_, handover.get());
+  } catch (const std::exception&) {
+    ::kill(pid_, SIGKILL);
+    ::waitpid(pid_, nullptr, 0);
+    throw;
+  }
 }
 
 // It is not waited for, since its storage may hang.
@@ -96,7 +108,7 @@ Process::~Process() {
 }
 
 std::string Process::read_errors() {
-  // All that has come, since the last line may be the result of a flush.
+  // All that has come, since the last line may say why QEMU has exited.
   int waiting = 0;
   ::ioctl(errors_.get(), FIONREAD, &waiting);
   std::string text(std::max(waiting, 1), '\0');
@@ -104,7 +116,7 @@ std::string Process::read_errors() {
   if (length == 0) errors_ = {};
   text.resize(std::max<ssize_t>(length, 0));
   absl::StrReplaceAll(names_, &text);
-  recent_errors_ += absl::StrReplaceAll(text, {{std::string(kFlushSucceeded) + "\n", ""}});
+  recent_errors_ += text;
   recent_errors_.erase(0, recent_errors_.size() - std::min(recent_errors_.size(), kRecentErrors));
   return text;
 }

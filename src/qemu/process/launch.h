@@ -24,11 +24,6 @@ struct CommandLine {
   std::string pass(int descriptor) { return std::to_string(descriptors.emplace_back(descriptor)); }
 };
 
-// QEMU's `stop` flushes the disks and succeeds whatever comes of that. Only this trace event has the result, in a line
-// on its standard error that is written before the answer.
-inline constexpr std::string_view kFlushTrace = "vm_stop_flush_all";
-inline constexpr std::string_view kFlushSucceeded = "vm_stop_flush_all ret 0";
-
 // What every QEMU is started with: no devices, no display and a sandbox. Its guest waits to be told to run.
 CommandLine bare_qemu(bool kvm);
 
@@ -42,6 +37,8 @@ class Process {
 
   pid_t pid() const { return pid_; }
   Descriptor take_monitor() { return std::move(monitor_); }
+  // Each fdatasync of QEMU's waits until it is answered through this (see SyncRelay). Empty if QEMU did not start.
+  Descriptor take_sync_calls() { return std::move(sync_calls_); }
 
   // What QEMU writes to its standard error must be read as it comes. This returns the new part.
   int errors_fd() const { return errors_.get(); }
@@ -55,6 +52,7 @@ class Process {
   const std::map<std::string, std::string> names_;
   pid_t pid_ = 0;
   Descriptor monitor_;
+  Descriptor sync_calls_;
   Descriptor errors_;
   std::string recent_errors_;
 };

@@ -1,0 +1,224 @@
+// The calls are seccomp notifications. Each is made on QEMU's own open file, to which the storage reports its errors.
+#include "qemu/disk/sync_relay.h"
+
+#include <linux/kcmp.h>
+#include <linux/seccomp.h>
+#include <sys/eventfd.h>
+#include <sys/inotify.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <atomic>
+#include <cstring>
+#include <mutex>
+#include <thread>
+
+#include "base/log.h"
+#include "base/system_error.h"
+
+namespace baton::qemu {
+namespace {
+
+// From Linux 6.6: QEMU's thread and the one that serves it hand a core to each other, and wake no idle one.
+constexpr unsigned long kSetListenersFlags = SECCOMP_IOW(4, uint64_t);
+constexpr uint64_t kWakeOnThisCore = 1;
+// A write that the storage had taken when a sync failed may not have returned yet.
+constexpr Duration kWriteReturnsWithin = 50ms;
+
+}  // namespace
+
+struct SyncRelay::File {
+  Descriptor descriptor;
+  // Of inotify. Without one, it always counts as written.
+  int watch = -1;
+  // Since the start of the last sync that succeeded.
+  bool is_written = true;
+  bool is_syncing = false;
+  std::vector<uint64_t> waiting;
+  // The rule applies; and a failure has been answered that the guest did not hear.
+  bool is_failing = false;
+  bool owes_error = false;
+};
+
+struct SyncRelay::Shared {
+  using Lock = std::unique_lock<std::mutex>;
+
+  void serve();
+  void on_call(const seccomp_notif& call);
+  std::shared_ptr<File> file_of(const seccomp_notif& call, Lock& lock);
+  bool sync(File& file, Lock& lock);
+  void note_writes();
+  bool answer(uint64_t id, int error) const;
+
+  Descriptor qemu;
+  Descriptor listener;
+  const Descriptor bell{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  std::atomic<uint64_t> calls = 0;
+
+  // Guards the rest, and the files. Nobody waits for the storage with it.
+  std::mutex mutex;
+  Descriptor writes;
+  std::vector<std::shared_ptr<File>> files;
+  std::vector<Call> failed;
+  std::vector<pid_t> threads;
+};
+
+void SyncRelay::Shared::serve() {
+  {
+    const Lock lock(mutex);
+    threads.push_back(::gettid());
+  }
+  for (;;) {
+    if (seccomp_notif call{}; ::ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_RECV, &call) == 0) {
+      on_call(call);
+    } else if (pollfd state{.fd = listener.get()}; ::poll(&state, 1, 0) > 0 && (state.revents & POLLHUP) != 0) {
+      return;
+    }
+  }
+}
+
+// One sync serves all the calls that came before it began.
+void SyncRelay::Shared::on_call(const seccomp_notif& call) {
+  ++calls;
+  Lock lock(mutex);
+  const std::shared_ptr<File> file = file_of(call, lock);
+  if (!file) return void(answer(call.id, EIO));
+  file->waiting.push_back(call.id);
+  if (std::exchange(file->is_syncing, true)) return;
+  while (!file->waiting.empty()) {
+    const std::vector<uint64_t> served = std::exchange(file->waiting, {});
+    if (!file->is_failing && sync(*file, lock)) {
+      file->is_syncing = !file->waiting.empty();
+      const bool is_done = !file->is_syncing;
+      lock.unlock();
+      for (const uint64_t id : served) answer(id, 0);
+      if (is_done) return;
+      lock.lock();
+      continue;
+    }
+    for (const uint64_t id : served) failed.push_back({id, file});
+    ::eventfd_write(bell.get(), 1);
+  }
+  file->is_syncing = false;
+}
+
+// Null if QEMU has no such descriptor. A copy is kept, since to close one is a request of the storage too.
+std::shared_ptr<SyncRelay::File> SyncRelay::Shared::file_of(const seccomp_notif& call, Lock& lock) {
+  const int theirs = static_cast<int>(call.data.args[0]);
+  const auto is_it = [&, self = ::getpid()](const std::shared_ptr<File>& file) {
+    return ::syscall(SYS_kcmp, self, call.pid, KCMP_FILE, file->descriptor.get(), theirs) == 0;
+  };
+  if (const auto known = std::ranges::find_if(files, is_it); known != files.end()) return *known;
+  auto file = std::make_shared<File>();
+  file->descriptor = Descriptor{static_cast<int>(::syscall(SYS_pidfd_getfd, qemu.get(), theirs, 0))};
+  if (!file->descriptor) return nullptr;
+  files.push_back(file);
+  if (!writes) writes = Descriptor{::inotify_init1(IN_CLOEXEC | IN_NONBLOCK)};
+  const int events = writes.get();
+  lock.unlock();
+  const int watch =
+      ::inotify_add_watch(events, ("/proc/self/fd/" + std::to_string(file->descriptor.get())).c_str(), IN_MODIFY);
+  lock.lock();
+  // Another thread may have synced it meanwhile.
+  file->is_written = true;
+  file->watch = watch;
+  return file;
+}
+
+bool SyncRelay::Shared::sync(File& file, Lock& lock) {
+  note_writes();
+  const bool was_written = std::exchange(file.is_written, file.watch < 0);
+  lock.unlock();
+  const int error = ::fdatasync(file.descriptor.get()) == 0 ? 0 : errno;
+  if (error != 0) log::warning("sync_failed", {{"detail", std::strerror(error)}});
+  if (error != 0 && !was_written) std::this_thread::sleep_for(kWriteReturnsWithin);
+  lock.lock();
+  if (error == 0) return true;
+  note_writes();
+  file.is_written |= was_written;
+  file.is_failing = file.is_written;
+  return false;
+}
+
+void SyncRelay::Shared::note_writes() {
+  // Events on a file have no name.
+  alignas(inotify_event) std::array<std::byte, 64 * sizeof(inotify_event)> events{};
+  for (ssize_t length = events.size(); length == std::ssize(events);) {
+    length = ::read(writes.get(), events.data(), events.size());
+    for (ssize_t at = 0; at < length; at += sizeof(inotify_event)) {
+      const auto& event = reinterpret_cast<const inotify_event&>(events[at]);
+      for (const std::shared_ptr<File>& file : files) {
+        file->is_written |= event.wd == file->watch || (event.mask & IN_Q_OVERFLOW) != 0;
+        if (event.wd == file->watch && (event.mask & IN_IGNORED) != 0) file->watch = -1;
+      }
+    }
+  }
+}
+
+// False if QEMU no longer waits. If a signal made it give up, it calls again.
+bool SyncRelay::Shared::answer(uint64_t id, int error) const {
+  seccomp_notif_resp response{.id = id, .error = -error};
+  return ::ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_SEND, &response) == 0;
+}
+
+SyncRelay::SyncRelay(pid_t qemu, Descriptor calls, size_t files)
+    : shared_(std::make_shared<Shared>()), threads_to_start_(calls ? files + 1 : 0) {
+  shared_->qemu = Descriptor{static_cast<int>(::syscall(SYS_pidfd_open, qemu, 0))};
+  if (!shared_->qemu || !shared_->bell) throw_system_error("cannot follow QEMU's syncs");
+  shared_->listener = std::move(calls);
+  ::ioctl(shared_->listener.get(), kSetListenersFlags, kWakeOnThisCore);
+}
+
+// QEMU's locks on a file last until the copy here is closed too, and that may wait for the storage.
+SyncRelay::~SyncRelay() {
+  const Shared::Lock lock(shared_->mutex);
+  shared_->failed.clear();
+  if (shared_->files.empty()) return;
+  try {
+    std::thread([files = std::exchange(shared_->files, {})] {}).detach();
+  } catch (const std::system_error&) {
+    // This thread has closed them instead.
+  }
+}
+
+void SyncRelay::start() {
+  for (; threads_to_start_ > 0; --threads_to_start_) std::thread(&Shared::serve, shared_).detach();
+}
+
+std::vector<pid_t> SyncRelay::threads() const {
+  const Shared::Lock lock(shared_->mutex);
+  return shared_->threads;
+}
+
+void SyncRelay::watch(hypervisor::Poller& poller) const {
+  poller.watch(shared_->bell.get());
+}
+
+std::vector<SyncRelay::Call> SyncRelay::take_failed_calls(const hypervisor::Poller& poller) {
+  if (eventfd_t rings = 0; !poller.ready(shared_->bell.get()) || ::eventfd_read(shared_->bell.get(), &rings) != 0) {
+    return {};
+  }
+  const Shared::Lock lock(shared_->mutex);
+  return std::exchange(shared_->failed, {});
+}
+
+// Never with ENOSPC, for which QEMU would try the sync again later, and succeed though the writes are gone.
+void SyncRelay::fail(const std::vector<Call>& calls, bool guest_hears) {
+  const Shared::Lock lock(shared_->mutex);
+  for (const Call& call : calls) {
+    if (shared_->answer(call.id, EIO) && guest_hears) call.file->is_failing = false;
+    call.file->owes_error = call.file->is_failing;
+  }
+}
+
+bool SyncRelay::owes_error() const {
+  const Shared::Lock lock(shared_->mutex);
+  return std::ranges::any_of(shared_->files, [](const std::shared_ptr<File>& file) { return file->owes_error; });
+}
+
+uint64_t SyncRelay::calls() const {
+  return shared_->calls;
+}
+
+}  // namespace baton::qemu
