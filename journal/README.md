@@ -14,6 +14,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
   [what-opens-a-disk](what-opens-a-disk.md): every such place, and why its evidence cannot be stale
 - [retiring-old-programs](retiring-old-programs.md): how programs from before 0.3.0 are told and refused, and which known issues went with them
 - [what-a-guest-needs-of-its-network](what-a-guest-needs-of-its-network.md): MTUs and offloads as levels that placement compares, and taps that stay on their bridge
+- [refusals-that-name-their-cause](refusals-that-name-their-cause.md): agents that were turned away in silence, and lists and labels as people save them
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
 - [what-was-taken-from-the-refused-work](what-was-taken-from-the-refused-work.md): fixes without the features that they came with
 

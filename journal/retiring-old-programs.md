@@ -37,6 +37,8 @@ The agent's refusal alone is a poor end to a package upgrade: the old agent is g
 
 New controllers do not exit for an old one that starts after them, which would hand the cluster to a stray. They cannot end it either, since it has the store's certificate.
 
+An agent does not check its controller. One of 0.2.0 refuses it. One of 0.1.0 serves it, if the host has no VM, was upgraded out of order and without the package; its Welcome has no version.
+
 ## What stayed
 
 - **Wire version 2**, though only 0.1.0 spoke it. It is a documented protocol that a peer may have been written to, and costs two comparisons.

@@ -3,6 +3,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -24,7 +25,8 @@ void refuse_table(const std::string& list) {
   const std::vector<std::string> words = settings::split_list(list);
   size_t number = 0;
   bool is_first = true;
-  for (const absl::string_view line : absl::StrSplit(list, '\n')) {
+  const std::string lines = absl::StrReplaceAll(list, {{"\r\n", "\n"}, {"\r", "\n"}});
+  for (const absl::string_view line : absl::StrSplit(lines, '\n')) {
     ++number;
     const std::vector<std::string> row = settings::split_list(std::string(line));
     if (row.empty() || row.size() == words.size()) continue;

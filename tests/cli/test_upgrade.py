@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from support.cluster import SMALL, Cluster, eventually
 from support.releases import LAST_RELEASE, needs_release, programs_of
-from support.upgrade import command_line_of, upgrade, upgrade_host, upgrade_store
+from support.store import await_log
+from support.upgrade import command_line_of, install, upgrade, upgrade_host, upgrade_store
 
 HOSTS = ("host-0", "host-1", "host-2")
 VMS = ("db-0", "db-1", "db-2")
@@ -74,3 +75,24 @@ def test_no_vm_restarts_or_loses_a_write():
         cluster.fence("host-0")
         for vm, slots in confirmed.items():
             assert {slot: cluster.read(vm, slot) for slot in slots} == slots
+
+
+@needs_release(LAST_RELEASE)
+def test_agents_that_are_upgraded_too_soon_say_so_and_are_served_by_the_first_new_controller(start_cluster):
+    with command_line_of(programs_of(LAST_RELEASE)):
+        cluster = start_cluster("--controller-count", 3, "--racks", 3)
+        for vm, host in zip(VMS, HOSTS):
+            cluster.run("vm", "create", vm, "--on", host, *SMALL)
+    processes = cluster.vm_processes()
+    for host in HOSTS:
+        install(cluster, host)
+        cluster.start_only(host)
+        await_log(cluster, host, "upgrade the controllers first")
+    upgrade_store(cluster)
+    # Whichever racks are the old controllers'.
+    upgrade(cluster, "controller-0", until="serving")
+    for vm in VMS:
+        cluster.run("vm", "write", vm, 1, 11, "--timeout", "2m")
+    assert cluster.vm_processes() == processes
+    cluster.run("migrate", "db-0", "--to", "host-1", "--pause-budget", "5s")
+    assert cluster.read("db-0", 1) == 11

@@ -96,6 +96,7 @@ def test_certs_reads_names_from_standard_input_and_keeps_keys_private(tmp_path):
         ("# ours\n10.0.0.1\ta a.example.org\n10.0.0.2\tb\n", "line 2, '10.0.0.1\\ta a.example.org', has several words"),
         ("10.0.0.1 a\n", "10.0.0.1 is an address among names"),
         ("name,rack\r\na,r1\r\n", "line 1, 'name,rack', has several words"),
+        ("name,rack\ra,r1\r", "line 1, 'name,rack', has several words"),
         ("\ufeffHostname\r\na\r\n", "looks like a heading"),
         ("a\0\n\0", "not UTF-8"),
     ],
