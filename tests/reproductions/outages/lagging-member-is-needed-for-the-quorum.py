@@ -16,7 +16,8 @@ def main():
         leader, lagging, third = c.leader_first()
         etcd = c.etcd_pid(lagging)
         os.kill(etcd, signal.SIGSTOP)
-        c.erase_a_key(leader, 16000)
+        # The leader keeps up to 10,000 entries, and 512 messages with a write of each of 16 writers can be on their way.
+        c.erase_a_key(leader, 20000)
         c.cut_power(third)
         os.kill(etcd, signal.SIGCONT)
         if not c.ask(leader, "KV/Put", pb(f1="last", f2="on two disks")):
