@@ -1,29 +1,37 @@
-"""A running cluster of 0.2.0 with real guests, disks, claims and a power device, and its backup, under these programs."""
+"""An earlier release's cluster with real guests, disks, claims and a power device, and its backup, under these programs."""
 
 import contextlib
+import itertools
+import socket
+import threading
 import types
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from reproductions.rig.powered_site import Site
-from support.cluster import SMALL, eventually
-from support.real_guests import Guest, fill_with_images, qemu_img
-from support.releases import needs_release, programs_of
+from support.cluster import PATIENCE_S, SMALL, Cluster, eventually
+from support.real_guests import Guest, fill_with_images, own_network, qemu_img
+from support.releases import LAST_RELEASE, TOO_OLD, needs_release, programs_of
 from support.store import restore
-from support.upgrade import command_line_of, upgrade_control_plane, upgrade_host
+from support.upgrade import command_line_of, install, upgrade_control_plane, upgrade_host
 
-RELEASE = "0ce8a3db"
 HOSTS = ("host-0", "host-1", "host-2")
 PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
 
-pytestmark = needs_release(RELEASE)
+pytestmark = needs_release(LAST_RELEASE)
 
 
 @pytest.fixture
-def old(tmp_path):
+def release():
+    return LAST_RELEASE
+
+
+@pytest.fixture
+def old(tmp_path, release):
     """Each host has a simulated VM. host-0 has a power device, and three real guests with a disk each, one stopped."""
     images = fill_with_images(tmp_path)
     with contextlib.ExitStack() as stack:
-        with command_line_of(programs_of(RELEASE)):
+        with command_line_of(programs_of(release)):
             site = stack.enter_context(Site("--images", images))
             site.add_power_panel(wait="1h")
             site.give("host-0", site.outlet("host-0"))
@@ -87,9 +95,49 @@ def test_guests_run_on_and_keep_their_disks_and_a_host_is_still_fenced_through_i
     assert_every_write_outlives_a_cut_of_host_0(old)
 
 
+def keep_talking(connection, stop):
+    """Each write is synced to the guest's disk before it is answered. Returns the last."""
+    for value in itertools.count(1):
+        print(f"write 1 {value}\nread 1", file=connection, flush=True)
+        assert connection.readline() + connection.readline() == f"ok\nok {value}\n"
+        if stop.wait(0.02):
+            return value
+
+
+def test_a_connection_to_a_busy_guest_outlasts_the_upgrade_and_moves_between_both_releases(tmp_path):
+    images = fill_with_images(tmp_path)
+    for name in ("web.raw", "base.raw"):
+        qemu_img("create", "-f", "raw", images / name, "8M")
+    devices = ("--nic", "br0", "--disk", "web.raw", "--disk", "base.raw,readonly", "--compare-memory")
+    stop = threading.Event()
+    with own_network("br0", "192.0.2.1/24"), contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
+        with command_line_of(programs_of(LAST_RELEASE)):
+            cluster = stack.enter_context(Cluster("--images", images, "--bridge", "br0"))
+            guest = Guest(cluster, "web", *devices, settings="address=192.0.2.2/24 disk_load=1")
+            boot = guest.stat().boot
+        connection = stack.enter_context(socket.create_connection(("192.0.2.2", 7), PATIENCE_S))
+        talk = pool.submit(keep_talking, connection.makefile("rw"), stop)
+        try:
+            upgrade_control_plane(cluster)
+            cluster.run("migrate", "web", "--to", "host-1", *PATIENT)
+            upgrade_host(cluster, "host-1")
+            # An old process leaves a new agent. Then from an old host to a new one, and back.
+            for to in ("host-0", "host-1", "host-2"):
+                cluster.run("migrate", "web", "--to", to, *PATIENT)
+            upgrade_host(cluster, "host-2")
+            cluster.run("migrate", "web", "--to", "host-1", *PATIENT)
+        finally:
+            stop.set()
+        last = talk.result()
+        assert (guest.stat().boot, guest.ask("audit")) == (boot, "ok 0 0 0")
+
+        cluster.run("vm", "restart", "web")
+        assert guest.ask("read 1") == f"ok {last}" and guest.stat().boot != boot
+
+
 def test_the_old_programs_backup_is_restored_while_the_guests_run(old, tmp_path):
     site = old.site
-    with command_line_of(programs_of(RELEASE)):
+    with command_line_of(programs_of(LAST_RELEASE)):
         site.run("cluster", "backup", tmp_path / "backup")
         listed = site.listing()
         [method] = site.json("host", "show", "host-0")["power"]["methods"]
@@ -112,4 +160,34 @@ def test_the_old_programs_backup_is_restored_while_the_guests_run(old, tmp_path)
     assert_disks_keep_their_owners(site)
     site.give("host-0", site.outlet("host-0"))
     site.run("fencing", "set", "--max-cuts", 5)
+    assert_every_write_outlives_a_cut_of_host_0(old)
+
+
+@needs_release(TOO_OLD)
+@pytest.mark.parametrize("release", [TOO_OLD])
+@pytest.mark.parametrize("from_backup", [False, True], ids=["disks", "backup"])
+def test_what_a_release_that_is_too_old_to_run_has_stored_opens_whole(old, tmp_path, from_backup):
+    site = old.site
+    with command_line_of(programs_of(TOO_OLD)):
+        site.run("cluster", "backup", tmp_path / "backup")
+        listed = site.listing()
+    for program in ("controller-0", *HOSTS, "store-0"):
+        site.crash(program)
+        install(site, program)
+    site.start_only("store-0", "controller-0")
+    if from_backup:
+        site.run("cluster", "show", "--timeout", "2m")
+        restore(site, tmp_path / "backup")
+    site.start_only(*HOSTS)
+    if from_backup:
+        for vm in listed:
+            site.await_state("vm", vm, "MISSING")
+            eventually(lambda vm=vm: site.run("vm", "recover", vm, status=None).returncode == 0, f"{vm}'s recovery")
+        site.give("host-0", site.outlet("host-0"))
+        site.run("fencing", "set", "--max-cuts", 5)
+
+    for vm, (state, host) in listed.items():
+        assert site.await_state("vm", vm, state)["host"] == host
+    site.run("migrate", "moves", "--to", "host-1", *PATIENT)
+    assert_disks_keep_their_owners(site)
     assert_every_write_outlives_a_cut_of_host_0(old)
