@@ -6,7 +6,6 @@
 
 **Fix.** `host label --set` refuses a key or value that begins with a quote.
 
-**What is left.** An agent's `--label` still keeps quotes. To refuse them would keep an upgraded agent from starting, and to strip them would move it to another pool.
-A selector keeps them too, so that it can name those hosts; one that matches no host is an error.
+**Since 0.4.0** every reader of labels [leaves the quotes out](../refusals-that-name-their-cause.md). A host whose agent had them changes pools at its upgrade, as the changelog says.
 
 **Test.** The script of this name.

@@ -7,8 +7,7 @@
 **Fix.** The writes that report a start, an arrival or the end of an attempt carry it, and the record keeps it with its epoch. A controller that missed the heartbeat answers from there.
 Repeating it in heartbeats would have added to all controllers' gossip.
 
-**What is left.** A copy that is adopted after a restore is reported by none of those writes, and an agent of 0.2.0 leaves the field out. Such a VM is as before,
-until it next starts or moves, or its agent restarts at this version.
+A copy that is adopted after a restore is reported by none of those writes, so since 0.4.0 its host sends one more `STARTED`.
 
 **Test.** `tests/incidents/test_news_of_a_start.py`, and `RecordTest.OnlyTheHostThatRunsTheVmSaysWhatItStartedFrom`.
 
