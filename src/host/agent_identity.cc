@@ -23,6 +23,7 @@ void Agent::complete_hello(cluster::Hello& hello) {
   hello.set_cluster_id(facts_.cluster.value);
   *hello.mutable_seen() = options_.position;
   hello.set_processes(facts_.processes);
+  hello.set_reports_storage(true);
   hello.set_heeds_backed_up(true);
 }
 
@@ -77,6 +78,27 @@ void Agent::register_on_storage() {
   registry_.begin(facts_.cluster, std::move(run));
 }
 
+void Agent::on_recorded_storage(const v1::HostStorage& recorded) {
+  known_storage_ = recorded.SerializeAsString();
+  registry_.mount().set_recorded(recorded.id());
+  report_storage();
+}
+
+void Agent::report_storage() {
+  const storage::Mount& mount = registry_.mount();
+  if (mount.is_replaced() && !superseded_)
+    return start_again("storage_replaced", "the storage is now " + mount.found()->id());
+  const std::string& trouble = registry_.error().empty() ? mount.refusal() : registry_.error();
+  if (std::exchange(noted_storage_error_, trouble) != trouble && !trouble.empty())
+    ports_.observer.on_note({}, "storage_unusable", trouble);
+  if (!mount.found()) return;
+  if (const std::string found = mount.found()->SerializeAsString(); std::exchange(known_storage_, found) == found)
+    return;
+  cluster::HostMessage message;
+  *message.mutable_storage_found() = *mount.found();
+  session_.send(std::move(message));
+}
+
 bool Agent::has_taken_over(RunNumber run, const cluster::Machine& machine) {
   return !superseded_ && session_.restart_check().has_taken_over(run, machine);
 }
@@ -117,11 +139,10 @@ void Agent::mark_journal(const VmName& name, const journal::Appended& appended) 
     journal_marks_.set(storage::superseded_file(name, earlier), appended.length());
 }
 
-void Agent::start_again() {
+void Agent::start_again(std::string_view event, std::string_view why) {
   superseded_ = true;
   session_.hang_up();
-  ports_.observer.on_note({}, "run_unknown",
-                          "the store has no record of this run; the agent starts again, and its VMs keep running");
+  ports_.observer.on_note({}, event, fmt::format("{}; the agent starts again, and its VMs keep running", why));
   ports_.observer.on_outdated();
 }
 

@@ -8,7 +8,7 @@ namespace baton::host {
 
 class StorageProber {
  public:
-  StorageProber(const storage::Registry& registry, std::function<void(cluster::HostMessage)> send)
+  StorageProber(storage::Registry& registry, std::function<void(cluster::HostMessage)> send)
       : registry_(registry), send_(std::move(send)) {}
 
   // The answer rests on a read that began after the question came. It may not come, so the controller asks again.
@@ -19,7 +19,7 @@ class StorageProber {
   void go_on(const cluster::StorageProbe& question, const std::string& error, std::vector<std::string> images);
   void answer(const cluster::StorageProbe& question, const std::string& error);
 
-  const storage::Registry& registry_;
+  storage::Registry& registry_;
   std::function<void(cluster::HostMessage)> send_;
   // The VMs whose folders are being read. Reads of a mount that hangs must not pile up.
   std::set<std::string> reading_;

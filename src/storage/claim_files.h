@@ -20,9 +20,9 @@ inline std::string runs_folder(const std::string& host) {
   return "hosts/" + host;
 }
 
-// Nobody reads it; see claim_timer.h.
-inline std::string timing_file(const std::string& host) {
-  return runs_folder(host) + "/timing";
+// See Storage::write_draft.
+inline std::string draft_file(const VmName& vm, uint64_t token) {
+  return fmt::format("{}/.draft-{}", claims_folder(vm), token);
 }
 
 // A claims::End, by which the holder's host says that the process has ended.

@@ -9,10 +9,10 @@ namespace {
 using claims::Holder;
 using Status = Result::Status;
 
-// A healthy network filesystem takes some tens of milliseconds for a claim.
-constexpr Duration kSlowAfter = 5s;
-// While it keeps checking. A small VM, which a second read would slow, has moved by then.
-constexpr Duration kReadAgainAfter = 1s;
+constexpr Duration kSlowAfter = PauseTimer::kSlowAfter;
+// A destination has only just tried the storage, if its VM is small. Such a VM, which timing would slow, has moved by
+// then.
+constexpr Duration kCheckAgainAfter = 1s;
 
 // Claims that were written before 0.3.0 have none.
 bool have_first_tokens(const Holder& one, const Holder& other) {
@@ -35,6 +35,16 @@ bool is_same_holder(const Holder& one, const Holder& other) {
 
 bool writes_no_claims(const Holder& holder) {
   return holder.token() == 0;
+}
+
+cluster::ClaimObstacle locked_disk_obstacle(const std::string& image) {
+  cluster::ClaimObstacle obstacle;
+  obstacle.set_disk_is_locked(true);
+  obstacle.set_why(fmt::format(
+      "waiting for the lock on {} to be released. If the guest's last host died, an NFS server keeps that host's locks "
+      "until its lease ends, by default after 90 s. Otherwise look for a program that has the image open",
+      image));
+  return obstacle;
 }
 
 }  // namespace
@@ -77,7 +87,10 @@ void Claimant::record_end(const claims::End& end) {
   }
   process_.reset();
   marks_to_check_.clear();
+  disks_to_check_.clear();
+  discard_draft();
   announced_ = false;
+  announced_at_ = kNever;
   start_over();
 }
 
@@ -150,12 +163,23 @@ bool Claimant::is_overtaken() const {
 }
 
 bool Claimant::has_heard_lately(Time now) const {
-  return read_at_ > now - 2 * kReadAgainAfter;
+  if (announced_ && need_ != Need::kDraft && announced_at_ > now - 2 * kCheckAgainAfter) return true;
+  const PauseTimer::Timing* latest = timing(now);
+  return latest && (announced_ || need_ == Need::kShare || latest->began >= checking_since_);
+}
+
+bool Claimant::stays_unready(Time now, Duration at_least) const {
+  return now - at_least >= unready_since_ && !obstacle_.why().empty();
+}
+
+bool Claimant::is_turned_away() const {
+  const bool takes_a_vm_on = need_ == Need::kReceive ? !announced_ : need_ == Need::kInquire && is_new_here_;
+  return takes_a_vm_on && !registry_.mount().refusal().empty();
 }
 
 bool Claimant::is_cut_off(Time now, Duration at_least) const {
   return now - at_least >= slow_at_ - kSlowAfter && !obstacle_.why().empty() && !obstacle_.has_claimed_by() &&
-         !has_calls_left();
+         !obstacle_.disk_is_locked() && !has_calls_left();
 }
 
 const Holder* Claimant::powered_off() const {
@@ -186,11 +210,12 @@ const Holder* Claimant::with_unread_end() const {
 }
 
 bool Claimant::is_met() const {
+  if (is_turned_away()) return false;
   if (need_ == Need::kInquire) return current_ && number_to_read_back() == 0 && !with_unread_end();
   if (!process_ || need_ == Need::kNothing) return true;
-  if (checking_ && !current_) return false;
   if (need_ == Need::kReceive) return announced_;
-  return need_ == Need::kShare ? shares_with(successor_) : holds_alone() || stale_;
+  if (need_ == Need::kSeeShared || need_ == Need::kDraft) return holds() && (is_drafted_ || need_ != Need::kDraft);
+  return need_ == Need::kShare ? shares_with(successor_) : may_start() || stale_;
 }
 
 // An earlier run named an adopted process by another token.
@@ -210,8 +235,9 @@ void Claimant::look_back_for(uint64_t vm_id) {
 }
 
 void Claimant::keep_checking(bool on) {
-  // A destination has only just read the claim, if its VM is small.
-  if (!std::exchange(checking_, on) && on && !announced_) read_at_ = Time::min();
+  if (std::exchange(checking_, on) == on || on) return;
+  checking_since_ = unready_since_ = kNever;
+  registry_.pause_timer().stop_asking(vm_);
 }
 
 Time Claimant::advance(Time now, Need need, const Holder& successor) {
@@ -221,30 +247,46 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
     start_over();
     if (need_ == Need::kShare) current_ = false;
   }
-  read_at_ = std::min(read_at_, now);
-  const Time read_again = checking_ ? read_at_ + kReadAgainAfter : kNever;
-  if (now >= read_again) current_ = false;
+  const Time due = work(now);
+  return checking_ && registered() ? std::min(due, check_storage(now)) : due;
+}
+
+Time Claimant::check_storage(Time now) {
+  checking_since_ = std::min(checking_since_, now);
+  PauseTimer& timer = registry_.pause_timer();
+  const bool has_just_read = announced_ && need_ != Need::kDraft && announced_at_ > now - kCheckAgainAfter;
+  const Time since = announced_ || need_ == Need::kShare ? Time::min() : checking_since_;
+  const Time due = has_just_read ? announced_at_ + kCheckAgainAfter : timer.ask(now, vm_, since);
+  unready_since_ = is_ready(now) ? kNever : std::min(unready_since_, now);
+  if (const std::string trouble = timer.trouble(now); !trouble.empty() && !has_heard_lately(now) && is_met())
+    obstacle_ = storage_obstacle(trouble);
+  return due;
+}
+
+Time Claimant::work(Time now) {
   if (current_) list_own_ends();
-  if (current_ && process_ && need_ == Need::kReceive) {
+  if (current_ && process_ && need_ == Need::kReceive && !is_turned_away()) {
     registry_.sign(*process_);
     announced_ = true;
+    announced_at_ = std::min(announced_at_, now);
   }
   const bool idle = is_met() && !has_calls_left();
   // Until the agent has a run, it waits for a controller and not for the storage.
   if (!registry_.has_begun() || (idle && registered() && !awaits_registry())) {
     slow_at_ = kNever;
     obstacle_.Clear();
-    return now < read_again ? read_again : kNever;
+    return kNever;
   }
 
   slow_at_ = std::min(slow_at_, now + kSlowAfter);
   if (!registry_.error().empty()) obstacle_ = storage_obstacle(registry_.error());
+  if (is_turned_away()) obstacle_ = storage_obstacle(registry_.mount().refusal());
   if (now >= slow_at_ && obstacle_.why().empty()) {
     obstacle_ = storage_obstacle(fmt::format("it does not answer host {}", registry_.host().value));
   }
   // No event marks the time at which is_cut_off becomes true.
   const Time look_again = now < slow_at_ ? slow_at_ : now + 1s;
-  if (idle || calling_ || !registry_.registered()) return look_again;
+  if (idle || calling_ || !registry_.registered() || (is_turned_away() && !has_calls_left())) return look_again;
   if (const Time due = retry_.due(now); now < due) return std::min(due, look_again);
   take_step();
   return calling_ ? look_again : now;
@@ -254,6 +296,8 @@ void Claimant::take_step() {
   if (unconfirmed_) return write_claim();
   if (!ends_to_write_.empty()) return write_end();
   if (!current_) return read_newest();
+  if (need_ == Need::kSeeShared || need_ == Need::kDraft) return prepare_to_arrive();
+  if (need_ == Need::kStart && holds_alone() && !disks_to_check_.empty()) return check_disk();
   need_ == Need::kInquire ? inquire() : try_to_claim();
 }
 
@@ -263,15 +307,14 @@ void Claimant::inquire() {
 }
 
 void Claimant::read_newest() {
-  // Only a search from 0 shows that this host can write; and that a claim which it has remembered for months is still
-  // there.
-  const uint64_t known = checking_ || need_ == Need::kShare ? 0 : number_;
+  const uint64_t known = need_ == Need::kShare && may_have_gone_ ? 0 : number_;
   registry_.storage().read_newest(claims_folder(vm_), known, then([this, asked = question_](const Result& result) {
                                     if (asked == question_) on_newest(result);
                                   }));
 }
 
 void Claimant::on_newest(const Result& result) {
+  may_have_gone_ = result.status == Status::kFailed;
   if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
   slow_at_ = kNever;
   claims::Claim claim;
@@ -281,7 +324,6 @@ void Claimant::on_newest(const Result& result) {
   if (std::exchange(number_, result.number) != result.number) ended_.clear();
   newest_ = std::move(claim);
   current_ = read_afresh_ = true;
-  read_at_ = kNever;
 }
 
 // One that is missing or damaged ends the search, which has then found nothing.
@@ -331,6 +373,43 @@ void Claimant::read_mark() {
     if (!stale_) marks_to_check_.pop_back();
   };
   registry_.storage().read(marks_to_check_.back().mark_file, then(on_mark));
+}
+
+void Claimant::prepare_to_arrive() {
+  if (!holds()) {
+    current_ = false;
+    return on_obstacle(
+        storage_obstacle(fmt::format("host {} does not see the claim that the source has written. Both must mount one "
+                                     "folder, with no cache of names",
+                                     registry_.host().value)));
+  }
+  claims::Claim claim;
+  *claim.add_holders() = *process_;
+  discard_draft();
+  draft_ = draft_file(vm_, registry_.new_token());
+  const auto on_written = [this, draft = draft_](const Result& result) {
+    if (draft != draft_) return registry_.storage().discard(draft);
+    is_drafted_ = result.status == Status::kOk;
+    if (!is_drafted_) on_obstacle(storage_obstacle(result.error));
+  };
+  registry_.storage().write_draft(draft_, to_text(claim), then(on_written));
+}
+
+void Claimant::discard_draft() {
+  is_drafted_ = false;
+  if (!draft_.empty()) registry_.storage().discard(std::exchange(draft_, {}));
+}
+
+// An NFS server keeps a dead host's locks until its lease ends, and until then no host's QEMU could open the disk.
+// The claim comes first, since it is what ends a guest whose host was falsely fenced.
+void Claimant::check_disk() {
+  const auto on_answer = [this, asked = question_](const Result& result) {
+    if (asked != question_) return;
+    if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
+    if (result.status == Status::kAbsent) return disks_to_check_.pop_back();
+    on_obstacle(locked_disk_obstacle(disks_to_check_.back()));
+  };
+  registry_.storage().look_for_lock(disks_to_check_.back(), vm_.value, then(on_answer));
 }
 
 const Holder* Claimant::unproven(bool named) const {
@@ -412,16 +491,19 @@ void Claimant::prove_ended(const Holder& holder) {
 
 void Claimant::write_claim() {
   const std::string path = numbered(claims_folder(vm_), number_ + 1);
-  registry_.storage().create(path, to_text(*unconfirmed_), then([this](const Result& result) {
-                               if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
-                               current_ = result.status == Status::kOk;
-                               // The winner is not known until it has been read.
-                               newest_ = current_ ? std::move(*unconfirmed_) : claims::Claim{};
-                               ++number_;
-                               unconfirmed_.reset();
-                               ended_.clear();
-                               if (current_) announced_ = adopted_ = false;
-                             }));
+  auto on_written = then([this](const Result& result) {
+    discard_draft();
+    if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
+    current_ = result.status == Status::kOk;
+    // The winner is not known until it has been read.
+    newest_ = current_ ? std::move(*unconfirmed_) : claims::Claim{};
+    ++number_;
+    unconfirmed_.reset();
+    ended_.clear();
+    if (current_) announced_ = adopted_ = false;
+  });
+  if (is_drafted_ && need_ == Need::kTakeOver) return registry_.storage().publish(draft_, path, std::move(on_written));
+  registry_.storage().create(path, to_text(*unconfirmed_), std::move(on_written));
 }
 
 void Claimant::on_obstacle(cluster::ClaimObstacle obstacle) {

@@ -26,6 +26,11 @@ class Claimant {
     kInquire,
     // To have seen that the storage answers, before it tells a source to name this process.
     kReceive,
+    // To have read the claim that names this process beside its source, before that may pause. It shows that the two
+    // hosts have one storage, and that this one sees what the other writes.
+    kSeeShared,
+    // The same, and to have a draft of the claim for kTakeOver, so that the pause need only publish it.
+    kDraft,
     // To be named alone: before the process starts; while it runs and can give the VM to nobody; before it resumes.
     kStart,
     kRun,
@@ -45,6 +50,8 @@ class Claimant {
   void on_process(claims::Holder process);
   // That process is to start from the record's journal, which holds so many inputs. See journal_marks.h.
   void on_journal(const cluster::VmRecord& record, uint64_t length);
+  // That process is to write these images, so kStart is not met while an earlier one's lock is on any of them.
+  void on_disks(std::vector<std::string> images) { disks_to_check_ = std::move(images); }
   // The process will never run the VM again, though it may have yet to exit.
   void record_end(const claims::End& end);
   // The process has exited, or will never be launched. That may be an adopted one that never said what it was.
@@ -53,8 +60,10 @@ class Claimant {
   void set_reported_ends(const google::protobuf::RepeatedPtrField<cluster::Leftover>& leftovers);
   // Unless this is 0, an inquiry is about the newest claim on that VM, even if others have had its name since.
   void look_back_for(uint64_t vm_id);
-  // While this is on, no need is met unless the storage has answered since, and within the last second or so.
+  // While this is on, it keeps `has_heard_lately` true if it can. The calls for that are shared by the host's VMs.
   void keep_checking(bool on);
+  // While this is on, an inquiry is for a VM that the host would take on, which a mount that is refused must not.
+  void set_new_here(bool on) { is_new_here_ = on; }
   // Works toward `need`. Call after any event, and at the time that it returns. `successor` is the process that the VM
   // is about to be given to, for kShare, or was given to, for resuming.
   Time advance(Time now, Need need, const claims::Holder& successor);
@@ -66,11 +75,18 @@ class Claimant {
   // The newest claim names the process, as far as this host knows: with or without another; alone; with that one.
   bool holds() const { return process_ && names(*process_); }
   bool holds_alone() const { return holds() && newest_.holders_size() == 1 && !unconfirmed_; }
+  bool may_start() const { return holds_alone() && disks_to_check_.empty(); }
   bool shares_with(const claims::Holder& destination) const;
   // Null until kReceive is met.
   const claims::Holder* receiver() const { return announced_ ? &*process_ : nullptr; }
   bool is_checking() const { return checking_; }
+  // The storage has taken a write within the last seconds. Outside a migration, that was since the checks began.
   bool has_heard_lately(Time now) const;
+  // That, and the need is met: the storage will not hold up a pause. And whether it has not been so for that long.
+  bool is_ready(Time now) const { return is_met() && has_heard_lately(now); }
+  bool stays_unready(Time now, Duration at_least) const;
+  // Null unless the storage has been timed lately.
+  const PauseTimer::Timing* timing(Time now) const { return registry_.pause_timer().latest(now); }
   // The copy cannot resume: its successor has ended, and ran the VM or may have. Or it cannot start, since its journal
   // lacks confirmed writes.
   bool is_stale() const { return stale_; }
@@ -111,6 +127,7 @@ class Claimant {
 
   bool is_met() const;
   bool resumes() const { return need_ == Need::kResume || need_ == Need::kResumeIfNeverRun; }
+  bool is_turned_away() const;
   bool awaits_registry() const { return dropped_ && !registry_.is_up_to_date(); }
   bool names(const claims::Holder& holder) const;
   bool is_process(const claims::Holder& holder) const { return stands_for(holder, *process_, adopted_); }
@@ -120,6 +137,8 @@ class Claimant {
   const claims::Holder* with_unread_end() const;
   bool has_ended(const claims::Holder& holder) const;
   void start_over();
+  Time check_storage(Time now);
+  Time work(Time now);
   void take_step();
   void read_newest();
   void on_newest(const Result& result);
@@ -129,6 +148,9 @@ class Claimant {
   void read_earlier(uint64_t number);
   void read_end(const claims::Holder& holder);
   void read_mark();
+  void prepare_to_arrive();
+  void discard_draft();
+  void check_disk();
   void try_to_claim();
   const claims::Holder* unproven(bool named) const;
   bool may_resume();
@@ -150,7 +172,16 @@ class Claimant {
   bool announced_ = false;
   bool stale_ = false;
   std::vector<Journal> marks_to_check_;
+  std::vector<std::string> disks_to_check_;
+  bool is_new_here_ = false;
   bool checking_ = false;
+  // These are kNever until the next `advance`.
+  Time checking_since_ = kNever;
+  Time unready_since_ = kNever;
+  Time announced_at_ = kNever;
+  // The claim that names the process alone, if a draft of it may exist; and whether it does.
+  std::string draft_;
+  bool is_drafted_ = false;
   // The process may be named by an earlier run's token; and one that was has ended, which the registry has to say.
   bool adopted_;
   bool dropped_ = false;
@@ -161,8 +192,8 @@ class Claimant {
   bool current_ = false;
   // It was read for the present question. One that is only remembered may have been followed by another host's.
   bool read_afresh_ = false;
-  // When it was read; kNever until the next `advance`.
-  Time read_at_{};
+  // It could not be read again, so the storage may have been replaced by one that has fewer.
+  bool may_have_gone_ = false;
   // The next claim, while it is unknown whether that was created. It is never abandoned, since it could appear later.
   std::optional<claims::Claim> unconfirmed_;
   // The tokens in `newest_` for which there is proof.

@@ -39,4 +39,34 @@ void MemoryStorage::read_newest(std::string folder, uint64_t known, Done done) {
   schedule(std::move(operation), std::move(done));
 }
 
+void MemoryStorage::write_draft(std::string draft, std::string content, Done done) {
+  create(std::move(draft), std::move(content), std::move(done));
+}
+
+void MemoryStorage::publish(std::string draft, std::string path, Done done) {
+  auto operation = [&files = files_, draft = std::move(draft), path = std::move(path)] {
+    const auto file = files.find(draft);
+    if (file == files.end()) return Result{.error = draft + " has gone"};
+    return Result{.status = files.try_emplace(path, file->second).second ? Status::kOk : Status::kExists};
+  };
+  schedule(std::move(operation), std::move(done));
+}
+
+void MemoryStorage::discard(std::string draft) {
+  auto operation = [&files = files_, draft = std::move(draft)] {
+    files.erase(draft);
+    return Result{.status = Status::kOk};
+  };
+  schedule(std::move(operation), [](const Result&) {});
+}
+
+void MemoryStorage::rehearse(std::string /*folder*/, std::function<void(Rehearsed)> done) {
+  schedule([] { return Result{.status = Status::kOk}; },
+           [done = std::move(done)](const Result& result) { done({.error = result.error}); });
+}
+
+void MemoryStorage::examine_mount(Done done) {
+  schedule([refusal = mount_refusal] { return Result{.status = Status::kOk, .content = refusal}; }, std::move(done));
+}
+
 }  // namespace baton::storage

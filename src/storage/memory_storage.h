@@ -18,6 +18,18 @@ class MemoryStorage : public Storage {
   void overwrite(std::string path, std::string content, Done done) override;
   void read(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
+  void write_draft(std::string draft, std::string content, Done done) override;
+  void publish(std::string draft, std::string path, Done done) override;
+  void discard(std::string draft) override;
+  void rehearse(std::string folder, std::function<void(Rehearsed)> done) override;
+  // It has no locks, but takes a file IMAGE.lock for one.
+  void look_for_lock(std::string image, std::string /*vm*/, Done done) override {
+    read(image + ".lock", std::move(done));
+  }
+  void examine_mount(Done done) override;
+
+  // What examine_mount says.
+  std::string mount_refusal;
 
  protected:
   // Takes effect when it is called. It needs only the files, and so may outlive this object.

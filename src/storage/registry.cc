@@ -1,8 +1,6 @@
 // Each list of runs is written as the successor of the one that was read, so a stale read changes nothing.
 #include "storage/registry.h"
 
-#include <absl/strings/ascii.h>
-
 #include "storage/claim_files.h"
 
 namespace baton::storage {
@@ -44,10 +42,15 @@ cluster::ClaimObstacle storage_obstacle(std::string_view error) {
 }
 
 Registry::Registry(Storage& storage, Listener& listener, HostName host, uint64_t seed)
-    : storage_(storage), listener_(listener), host_(std::move(host)), last_token_(seed) {}
+    : storage_(storage),
+      listener_(listener),
+      host_(std::move(host)),
+      last_token_(seed),
+      mount_(storage, seed, [&listener] { listener.on_registry_news(); }),
+      pause_timer_(storage, host_, [&listener](const VmName& vm) { listener.on_claim_news(vm); }) {}
 
 void Registry::begin(const ClusterId& cluster, Run run) {
-  cluster_ = cluster;
+  mount_.begin(cluster);
   run_ = std::move(run);
 }
 
@@ -57,13 +60,15 @@ void Registry::drop_adopted(const VmName& vm) {
 }
 
 Time Registry::advance(Time now) {
-  if (updating_ || run_.run() == 0) return kNever;
+  if (!has_begun()) return kNever;
+  const Time mount_due = mount_.advance(now);
+  if (updating_ || !mount_.is_usable()) return mount_due;
   const Time next_look = watch_earlier_runs(now);
-  if (is_up_to_date()) return next_look;
-  if (const Time due = retry_.due(now); now < due) return due;
+  if (is_up_to_date()) return std::min(next_look, mount_due);
+  if (const Time due = retry_.due(now); now < due) return std::min(due, mount_due);
   updating_ = true;
-  storage_.read(kClusterIdFile, lifetime_.guard([this](const Result& result) { on_cluster_id(result); }));
-  return kNever;
+  read_own_runs();
+  return mount_due;
 }
 
 // An operator may end the processes that kept an earlier run of this boot on the list.
@@ -75,19 +80,6 @@ Time Registry::watch_earlier_runs(Time now) {
   if (now < next_look_) return next_look_;
   out_of_date_ |= std::ranges::any_of(own_runs_.open(), [this](const Run& other) { return has_taken_over(other); });
   return next_look_ = now + kLookForProcessesEvery;
-}
-
-void Registry::on_cluster_id(const Result& result) {
-  if (result.status == Status::kFailed) return finish_update(result.error);
-  if (result.status == Status::kAbsent) {
-    return finish_update(fmt::format(
-        "--storage-dir has no file {}; mount it, or only if it is new, run `baton storage create`", kClusterIdFile));
-  }
-  if (!cluster_.is(std::string(absl::StripAsciiWhitespace(result.content)))) {
-    return finish_update(fmt::format("--storage-dir is not that of cluster '{}', by its file {}; correct the flag",
-                                     cluster_.value, kClusterIdFile));
-  }
-  read_own_runs();
 }
 
 void Registry::read_own_runs() {

@@ -12,8 +12,8 @@
 #include "base/ids.h"
 #include "base/lifetime.h"
 #include "baton/claims.pb.h"
-#include "storage/retry.h"
-#include "storage/storage.h"
+#include "storage/mount.h"
+#include "storage/pause_timer.h"
 
 namespace baton::storage {
 
@@ -26,7 +26,8 @@ class Registry {
     virtual bool has_taken_over(RunNumber run, const cluster::Machine& machine) = 0;
     // The answer goes to on_fence_answer.
     virtual void ask_if_fenced(const cluster::HostRun& run) = 0;
-    // A call has finished, so advance() is due: the registry's and every claimant's, or that of one VM's claimant.
+    // A call has finished, so advance() is due: the registry's and every claimant's, or that of one VM's, which may be
+    // gone.
     virtual void on_registry_news() = 0;
     virtual void on_claim_news(const VmName& vm) = 0;
   };
@@ -47,8 +48,8 @@ class Registry {
   void drop_adopted(const VmName& vm);
   // The storage has all that this run has to say of the host's runs.
   bool is_up_to_date() const { return registered_ && !out_of_date_ && !updating_; }
-  // Why the last try to write that failed; empty if it did not.
-  const std::string& error() const { return error_; }
+  // Why the mount is not usable, or the last try to write that failed. Otherwise empty.
+  const std::string& error() const { return mount_.error().empty() ? error_ : mount_.error(); }
 
   uint64_t new_token();
   // Fills in this host and run. It must be registered.
@@ -63,6 +64,8 @@ class Registry {
   void repeat_questions();
 
   Storage& storage() const { return storage_; }
+  Mount& mount() { return mount_; }
+  PauseTimer& pause_timer() { return pause_timer_; }
   Listener& listener() const { return listener_; }
   const HostName& host() const { return host_; }
 
@@ -75,7 +78,6 @@ class Registry {
     Verdict verdict;
   };
 
-  void on_cluster_id(const Result& result);
   void read_own_runs();
   void on_own_runs(const Result& result);
   bool has_taken_over(const claims::Runs::Run& earlier) const;
@@ -93,7 +95,8 @@ class Registry {
   Listener& listener_;
   HostName host_;
   uint64_t last_token_;
-  ClusterId cluster_;
+  Mount mount_;
+  PauseTimer pause_timer_;
   claims::Runs::Run run_;
   std::set<std::string> dropped_;
   // Earlier runs of this host.

@@ -5,11 +5,21 @@
 #include <functional>
 #include <string>
 
+#include "base/units.h"
+
 namespace baton::storage {
 
 // Holds the cluster's id, and perhaps white space after it. No agent creates it, since a folder that is not mounted
 // looks like a new one.
 inline constexpr const char* kClusterIdFile = "cluster-id";
+// Tells one of a cluster's storages from another, in the same form. The first agent that finds none creates it.
+inline constexpr const char* kStorageIdFile = "storage-id";
+
+// For an operator.
+inline std::string describe_wrong_storage(const std::string& found, const std::string& expected) {
+  return "--storage-dir is storage " + found + ", but this host's VMs are on storage " + expected +
+         "; mount that one, or see \"The storage is lost\" in the runbook";
+}
 
 struct Result {
   enum class Status {
@@ -27,6 +37,14 @@ struct Result {
   uint64_t number = 0;
   std::string content{};
   // With kFailed: what failed, on which path, for an operator.
+  std::string error{};
+};
+
+struct Rehearsed {
+  // How much of the call a pause would not have to wait for, and what one request about a lock took.
+  Duration outside_pause{};
+  Duration one_lock{};
+  // Empty if it succeeded.
   std::string error{};
 };
 
@@ -49,6 +67,23 @@ class Storage {
   // exists, unless that is 0, so a search may begin there. A folder that is missing or has no such file gives kAbsent.
   // If `known` is 0 it also fails where this host could not create a file, since a host takes a VM on after that read.
   virtual void read_newest(std::string folder, uint64_t known, Done done) = 0;
+
+  // `create` in two steps, so that a pause waits only for the second, which goes ahead of other calls. The draft has a
+  // new name in the file's folder. Publish it at most once, and discard it in the end.
+  virtual void write_draft(std::string draft, std::string content, Done done) = 0;
+  virtual void publish(std::string draft, std::string path, Done done) = 0;
+  virtual void discard(std::string draft) = 0;
+  // Makes each kind of request that a pause does, in that folder, and leaves nothing behind.
+  virtual void rehearse(std::string folder, std::function<void(Rehearsed)> done) = 0;
+  // kOk if the image belongs to that VM, and a process on any host has it locked for writing, or died with it so.
+  // Otherwise kAbsent.
+  virtual void look_for_lock(std::string image, std::string vm, Done done) = 0;
+
+  // The content says why this host's mount cannot keep Baton's promises, and what to do. It is empty if it can.
+  virtual void examine_mount(Done done) = 0;
+  // From now on a call fails, and `on_change` is called too, if the folder has another id. With `sound`, so does a
+  // search from 0 if the mount has become one to refuse. Calls on the two ids' files, and examine_mount, are exempt.
+  virtual void expect(std::string /*id*/, bool /*sound*/, std::function<void()> /*on_change*/) {}
 };
 
 }  // namespace baton::storage

@@ -64,7 +64,8 @@ TEST(ClaimedHandover, ARestartWaitsUntilTheEndOfTheProcessCanBeWritten) {
   host.storage().hung = true;
   EXPECT_THAT(host.record_is("owner: 'a' epoch: 5 restart_epoch: 5"), IsEmpty());
   EXPECT_THAT(host.wait(1s), IsEmpty());
-  EXPECT_THAT(storage_returns(host), ElementsAre("kill"));
+  EXPECT_THAT(storage_returns(host), IsEmpty());
+  EXPECT_THAT(host.wait(0s), ElementsAre("kill"));
 }
 
 TEST(ClaimedHandover, NoVmStartsFromAJournalThatIsShorterThanItsMark) {

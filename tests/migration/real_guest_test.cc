@@ -133,6 +133,7 @@ TEST_F(GuestFromAnOlderSource, IsClaimedOnlyOnceItRuns) {
 TEST(GuestsTurn, WaitsUntilTheDestinationCanSayHowLongAClaimTakes) {
   GuestsHost host{"b"};
   host.accept(/*claims_first=*/true);
+  host.files()["vms/vm/1"] = kSource + destination(host.frame().accept().claim_token());
   host.storage().hung = true;
   host.peer("turn_request { number: 1 budget_us: 300000 }");
   host.vm("caught_up {}");

@@ -44,6 +44,7 @@ Transcript Script::record_is(const std::string& fields) {
   view.set_revision(++revision_);
   view.mutable_record()->set_running_run(facts_.run.value);
   view.mutable_record()->mutable_spec()->set_backend(backend_);
+  if (!disk_.empty()) view.mutable_record()->mutable_spec()->mutable_qemu()->add_disks()->set_image(disk_);
   custody_.on_view(now_, view);
   return advance();
 }
@@ -54,6 +55,7 @@ Transcript Script::recovered(uint64_t epoch) {
   reply.mutable_view()->set_revision(++revision_);
   reply.mutable_view()->mutable_record()->set_epoch(epoch + 1);
   reply.mutable_view()->mutable_record()->set_epoch_run(facts_.run.value);
+  if (!disk_.empty()) *reply.mutable_view()->mutable_record()->mutable_spec() = custody_.record().spec();
   custody_.on_reply(now_, reply);
   return advance();
 }

@@ -44,6 +44,7 @@ class Script {
   HostFacts& facts() { return facts_; }
   // For the records that follow.
   void set_backend(std::string backend) { backend_ = std::move(backend); }
+  void set_disk(std::string image) { disk_ = std::move(image); }
   const cluster::Change& change() const { return change_; }
   // The ending in the latest change that had one.
   const cluster::Ending& ending() const { return ending_; }
@@ -66,6 +67,7 @@ class Script {
   Time now_ = Time{} + 1h;
   uint64_t revision_ = 0;
   std::string backend_;
+  std::string disk_;
   cluster::Change change_;
   cluster::Ending ending_;
   v1::Tally tally_;

@@ -59,9 +59,9 @@ def execute(script, *flags):
 
 def run(script, *flags):
     """The first line of what it raises is the reason that scripts/test gives at its end."""
-    if "rig.qemu_guests" in script.read_text() and obstacle():
+    if re.search("rig.qemu_guests|real=True", script.read_text()) and obstacle():
         pytest.skip(obstacle())
-    if re.search("rig.fuse_mount|bindfs", script.read_text()) and not (
+    if re.search("rig.fuse_mount|rig.slow_storage|bindfs", script.read_text()) and not (
         shutil.which("bindfs") and os.access("/dev/fuse", os.W_OK)
     ):
         pytest.skip("needs bindfs and /dev/fuse")

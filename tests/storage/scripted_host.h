@@ -35,9 +35,11 @@ class ScriptedHost final : private MemoryStorage, private Registry::Listener {
     run.mutable_machines(0)->set_boot_id(setup_.boot);
     run.mutable_adopted()->Assign(setup_.adopted.begin(), setup_.adopted.end());
     registry_.begin(setup_.cluster, std::move(run));
-    registry_.advance(Time{});
-    while (answer_one()) continue;
+    do registry_.advance(Time{});
+    while (answer_one());
   }
+
+  using MemoryStorage::mount_refusal;
 
   Registry& registry() { return registry_; }
   // False if no call is waiting, or the storage is hung.
@@ -55,13 +57,23 @@ class ScriptedHost final : private MemoryStorage, private Registry::Listener {
   // A process that it has not adopted holds a lock under this id.
   uint32_t hidden_lock_id;
   bool hung = false;
+  // How many calls it has made.
+  size_t calls = 0;
+  // What a rehearsal finds.
+  Duration one_lock{};
   // Calls fail, and have no effect until they are landed.
   bool failing = false;
   // The runs that its controller calls fenced.
   std::set<std::pair<std::string, uint64_t>> fenced;
 
  private:
+  void rehearse(std::string folder, std::function<void(Rehearsed)> done) override {
+    MemoryStorage::rehearse(std::move(folder), [this, done = std::move(done)](const Rehearsed& rehearsed) {
+      done({.one_lock = one_lock, .error = rehearsed.error});
+    });
+  }
   void schedule(Operation operation, Done done) override {
+    ++calls;
     calls_.emplace_back([this, operation = std::move(operation), done = std::move(done)] {
       if (!failing) return done(operation());
       failed_.push_back(operation);

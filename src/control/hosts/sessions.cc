@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "control/hosts/fenced_runs.h"
+#include "control/placement/pools/host_storage.h"
 #include "control/requests/validation.h"
 
 namespace baton::control {
@@ -105,7 +106,22 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   if (message.has_fence_question()) return answer_fence_question(*from, message.fence_question());
   if (message.has_beats()) return listener_.on_beats(*from->host, message.beats());
   if (message.has_storage_probed()) return listener_.on_storage_probed(*from->host, message.storage_probed());
+  if (message.has_storage_found()) return on_storage_found(*from, message.storage_found());
   relay_write(*from, message);
+}
+
+void Sessions::on_storage_found(Session& session, const v1::HostStorage& found) {
+  if (session.writes_in_flight >= most_writes(*session.host)) return;
+  record_storage(*session.host, found, context_, [reply = relay_to(session)] { reply(std::nullopt); });
+}
+
+// A host that is at rest does not use its storage, so it would never notice that the new one had replaced its own.
+void Sessions::follow_storage(const Host& host) {
+  const std::string& id = host.record.storage().id();
+  if (id.empty() || !storages_.insert(id).second || storages_.size() == 1) return;
+  cluster::ControllerMessage message;
+  message.mutable_probe_storage();
+  for (const auto& [name, session] : by_host_) send(*session, message);
 }
 
 // If the write fails, the next heartbeat has it tried again.
@@ -332,6 +348,7 @@ void Sessions::welcome(Session& session, const Host& host) {
   if (Session* earlier = session_of(host.name)) close(*earlier);
   session.host = &host;
   session.rollout_hold = session.hello.seen().rollout_hold();
+  session.storage = host.record.storage().id();
   session.run = RunNumber{host.record.run()};
   session.pulse = Pulse::for_fleet(context_.fleet.hosts().size());
   // Its silence counts from its last message. An agent answers its Welcome at once, and one that died while its Hello
@@ -347,6 +364,7 @@ void Sessions::welcome(Session& session, const Host& host) {
   greeting.mutable_welcome()->set_cluster_id(context_.options.cluster.value);
   greeting.mutable_welcome()->set_forget_records(session.outdated);
   greeting.mutable_welcome()->set_list_unrecorded(needs_list_from(host, context_) || !session.remembers);
+  *greeting.mutable_welcome()->mutable_storage() = host.record.storage();
   *greeting.mutable_welcome()->mutable_time() = context_.clock.now();
   send(session, std::move(greeting));
   session.hello.clear_seen();
@@ -480,10 +498,15 @@ std::vector<std::string> Sessions::hosts_to_vouch_for() const {
 }
 
 void Sessions::on_host(const Host& host) {
+  follow_storage(host);
   Session* session = session_of(host.name);
   if (!session) return;
   if (host.record.removed() || is_cut_pending(host, context_)) return close(*session);
-  if (session->run.is(host.record.run()) && !host.record.fenced()) return announce_cordon(*session);
+  if (session->run.is(host.record.run()) && !host.record.fenced()) {
+    // Its agent does not use the new one until it hears this.
+    if (!session->storage.empty() && session->storage != host.record.storage().id()) send_heartbeat(*session);
+    return announce_cordon(*session);
+  }
   context_.network.send(session->id, superseded(was_fenced(host, session->run.value)));
   close(*session);
 }
@@ -635,6 +658,8 @@ void Sessions::send_heartbeat(Session& session) {
   cluster::ControllerMessage message;
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_cordon(session.cordon);
+  *heartbeat.mutable_storage() = session.host->record.storage();
+  session.storage = heartbeat.storage().id();
   *heartbeat.mutable_time() = context_.clock.now();
   listener_.add_bandwidth(*session.host, heartbeat);
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));

@@ -119,6 +119,7 @@ class Sessions : public Fleet::Listener {
     // As the host was last told.
     std::string cordon;
     std::string rollout_hold;
+    std::string storage;
   };
 
   void on_host(const Host& host) override;
@@ -130,6 +131,8 @@ class Sessions : public Fleet::Listener {
 
   void follow_levels(Session& session, const cluster::HostHeartbeat& heartbeat);
   void on_synced(Session& session, uint64_t revision);
+  void on_storage_found(Session& session, const v1::HostStorage& found);
+  void follow_storage(const Host& host);
   void on_hello(SessionId id, const cluster::Hello& hello);
   // Carries on with the session once the mirror is fresh.
   void admit_when_fresh(SessionId id, bool may_register);
@@ -174,6 +177,8 @@ class Sessions : public Fleet::Listener {
   Names guests_;
   // Those that the log has named as unable to prove a rollback.
   Names dissenters_;
+  // The ids of those that any host has had.
+  Names storages_;
   std::string last_looked_at_;
   // When each host was last sent elsewhere. If it comes straight back, it cannot get there.
   std::map<std::string, Time> redirected_;

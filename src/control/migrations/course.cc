@@ -357,8 +357,11 @@ class Steering {
   std::optional<cluster::Ending> change_of_pool(const std::string& to) {
     const Host* source = fleet_.host(vm_.owner());
     const Host* destination = fleet_.host(to);
-    if (!source || !destination || pool_label(source->spec()) == pool_label(destination->spec())) return std::nullopt;
-    const std::string why = fmt::format("hosts {} and {} are no longer in one pool", source->name, to);
+    if (!source || !destination) return std::nullopt;
+    const bool is_storage = storages_differ(*source, *destination) && !destination->record.storage().unconfirmed();
+    if (!is_storage && pool_label(source->spec()) == pool_label(destination->spec())) return std::nullopt;
+    const std::string why = fmt::format("hosts {} and {} {}", source->name, to,
+                                        is_storage ? "have different storages" : "are no longer in one pool");
     cluster::Ending ending = failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, why);
     ending.set_blameless(true);
     return ending;

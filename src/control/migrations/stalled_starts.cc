@@ -33,7 +33,8 @@ std::string StalledStarts::obstacle_to(const Vm& vm) const {
   if (!vm.owner->up() || !context_.is_current(record) || migration::is_down_after_failed_start(record)) return "";
   if (awaits_word_of_copies(record, context_)) return "";
   const cluster::ClaimObstacle* obstacle = reports_.claim_obstacle(vm);
-  return reports_.is_unclaimed_by_its_owner(vm) && !obstacle->has_claimed_by() ? obstacle->why() : "";
+  if (!reports_.is_unclaimed_by_its_owner(vm)) return "";
+  return obstacle->has_claimed_by() || obstacle->disk_is_locked() ? "" : obstacle->why();
 }
 
 void StalledStarts::steer(const Vm& vm, Course& course) {

@@ -15,17 +15,35 @@ std::string pool_label(const v1::HostSpec& host) {
   return label == host.labels().end() ? "" : label->second;
 }
 
-Offer Offer::of(const v1::HostSpec& host) {
+bool storages_differ(const Host& one, const Host& other) {
+  const std::string& left = one.record.storage().id();
+  const std::string& right = other.record.storage().id();
+  return !left.empty() && !right.empty() && left != right;
+}
+
+Offer Offer::of(const Host& of_host) {
+  const v1::HostSpec& host = of_host.spec();
+  const v1::HostStorage& storage = of_host.record.storage();
   return {.models = {host.device_models().begin(), host.device_models().end()},
           .backends = hypervisor::backends_of(host),
           .features = {host.features().begin(), host.features().end()},
           .levels = {host.levels().begin(), host.levels().end()},
           .legacy = host.protocol() == v1::PROTOCOL_LEGACY,
-          .pool = pool_label(host)};
+          .pool = pool_label(host),
+          .storage = storage.id(),
+          .storage_is_unconfirmed = storage.unconfirmed(),
+          .mount_is_refused = !storage.refusal().empty()};
+}
+
+// An agent of 0.3.0 does not say which it has, and that version knows of only one.
+bool Requirements::is_on_storage_of(const Offer& offer) const {
+  if (storage.empty()) return true;
+  return offer.storage_is_unconfirmed ? proves_storage : offer.storage.empty() || offer.storage == storage;
 }
 
 bool Requirements::met_by(const Offer& offer) const {
   if ((pool && *pool != offer.pool) || (reusable && offer.legacy)) return false;
+  if ((offer.mount_is_refused && !takes_a_refused_mount) || !is_on_storage_of(offer)) return false;
   return offer.backends.contains(backend) && std::ranges::includes(offer.models, models) &&
          std::ranges::includes(offer.features, features) && qemu::shortfall(levels, offer.levels).empty();
 }
@@ -40,6 +58,7 @@ Need Need::to_boot(const v1::VmSpec& spec) {
 Need Need::to_recover(const Vm& vm) {
   Need need = to_boot(vm.record.spec());
   need.requirements.pool = pool_label(vm.owner->spec());
+  need.requirements.storage = vm.owner->record.storage().id();
   return need;
 }
 
@@ -47,6 +66,7 @@ Need Need::to_migrate(const Vm& vm) {
   Need need = to_recover(vm);
   // It has no state to send.
   if (migration::is_powered_off(vm.record) || migration::is_down_after_failed_start(vm.record)) return need;
+  need.requirements.proves_storage = true;
   need.requirements.reusable = vm.owner->spec().protocol() == v1::PROTOCOL_LEGACY &&
                                std::ranges::any_of(vm.record.spec().devices(), &v1::DeviceGroup::can_regrow);
   if (!hypervisor::is_real_guest(vm.record.spec())) return need;

@@ -13,6 +13,9 @@ namespace baton::control {
 // Empty for the default pool.
 std::string pool_label(const v1::HostSpec& host);
 
+// Whether their records show that the hosts have different storages.
+bool storages_differ(const Host& one, const Host& other);
+
 // What a host offers however full it is.
 struct Offer {
   Names models;
@@ -22,10 +25,14 @@ struct Offer {
   bool legacy = false;
   // The value of its label "pool".
   std::string pool;
+  // As in v1.HostStorage.
+  std::string storage;
+  bool storage_is_unconfirmed = false;
+  bool mount_is_refused = false;
   // As in Host. No VM requires any value, but it keeps the hosts that a rollout has done apart in every index.
   Maintenance maintenance = Maintenance::kNone;
 
-  static Offer of(const v1::HostSpec& host);
+  static Offer of(const Host& host);
   auto operator<=>(const Offer&) const = default;
 };
 
@@ -39,7 +46,13 @@ struct Requirements {
   bool reusable = false;
   // A VM stays in its pool. A new one may go anywhere.
   std::optional<std::string> pool;
+  // And on its storage, if that is known. A live migration finds out for itself whether the host has that.
+  std::string storage;
+  bool proves_storage = false;
+  // Only to find out why it fits nowhere.
+  bool takes_a_refused_mount = false;
 
+  bool is_on_storage_of(const Offer& offer) const;
   bool met_by(const Offer& offer) const;
   auto operator<=>(const Requirements&) const = default;
 };

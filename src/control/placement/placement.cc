@@ -252,7 +252,7 @@ v1::Failure Placement::explain(const Wish& wish) const {
 }
 
 v1::Failure Placement::explain(const Host& host, const Need& need) const {
-  const Offer offer = Offer::of(host.spec());
+  const Offer offer = Offer::of(host);
   const Room room{&host, &offer, seats_.at(&host).room.free};
   if (!fits(room, need)) return does_not_fit(room, need);
   v1::Failure failure;
@@ -318,7 +318,7 @@ const Host* Placement::absent_host_for(const Wish& wish) const {
 Placement::Choice Placement::consider(const Host& host, const Need& need) const {
   const Seat& seat = seats_.at(&host);
   const bool compatible =
-      seat.kind ? need.requirements.met_by(*seat.room.offer) : need.requirements.met_by(Offer::of(host.spec()));
+      seat.kind ? need.requirements.met_by(*seat.room.offer) : need.requirements.met_by(Offer::of(host));
   if (!compatible) return {.reason = v1::REASON_INCOMPATIBLE};
   if (!seat.kind || seat.cordoned) return {.reason = v1::REASON_NO_CAPACITY};
   if (host.up() && fits(seat.room, need)) return {.host = &host};

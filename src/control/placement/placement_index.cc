@@ -237,7 +237,7 @@ const Placement::Seat* Placement::seat_of(const Host* host) const {
 }
 
 Placement::Kind& Placement::kind_of(const Host& host, Maintenance maintenance) {
-  Offer offer = Offer::of(host.spec());
+  Offer offer = Offer::of(host);
   offer.maintenance = maintenance;
   const auto [kind, added] = kinds_.try_emplace(std::move(offer));
   if (added) kind->second.offer = &kind->first;

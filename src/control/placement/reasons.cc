@@ -69,9 +69,30 @@ std::string what_is_short(const Need& need, FindRoom find_room) {
   return fmt::format("a free slot, {} and {} all at once", free_memory, free_devices);
 }
 
+constexpr const char* kMendMount = "correct that host's mount of the shared storage";
+
+std::string describe_refused_mount(const Room& room) {
+  return fmt::format("host {}, which takes no VM: {}", room.host->name, room.host->record.storage().refusal());
+}
+
+std::string describe_other_storage(const Room& room, const Requirements& wanted) {
+  const std::string has = room.offer->storage_is_unconfirmed ? "yet to read which it has" : room.offer->storage;
+  return fmt::format("the VM must stay on storage {}, and host {} has {}", wanted.storage, room.host->name, has);
+}
+
 }  // namespace
 
 v1::Failure fits_nowhere(v1::Reason reason, const Need& need, FindRoom find_room) {
+  Need on_any_storage = need;
+  on_any_storage.requirements.storage.clear();
+  if (const Room* room = find_room(on_any_storage); room && !need.requirements.is_on_storage_of(*room->offer)) {
+    return failure(reason, "the only room is on another storage: " + describe_other_storage(*room, need.requirements),
+                   "make room on a host that has the VM's storage");
+  }
+  Need on_any_mount = need;
+  on_any_mount.requirements.takes_a_refused_mount = true;
+  if (const Room* room = find_room(on_any_mount); room && room->offer->mount_is_refused)
+    return failure(reason, "the only room is on " + describe_refused_mount(*room), kMendMount);
   const std::optional<std::string>& pool = need.requirements.pool;
   Need in_any_pool = need;
   in_any_pool.requirements.pool.reset();
@@ -110,6 +131,10 @@ v1::Failure is_beside(const Rivals& rivals, const Host& host) {
 
 v1::Failure does_not_fit(const Room& room, const Need& need) {
   const std::string& host = room.host->name;
+  if (room.offer->mount_is_refused)
+    return failure(v1::REASON_INCOMPATIBLE, "it cannot go to " + describe_refused_mount(room), kMendMount);
+  if (!need.requirements.is_on_storage_of(*room.offer))
+    return failure(v1::REASON_INCOMPATIBLE, describe_other_storage(room, need.requirements), "choose another host");
   const std::optional<std::string>& pool = need.requirements.pool;
   if (pool && *pool != room.offer->pool) {
     return failure(

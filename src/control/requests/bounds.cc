@@ -37,6 +37,7 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         {"baton.v1.Progress.events", {.elements = 400, .truncate = true}},
         {"baton.cluster.HostHeartbeat.VmReport.trouble", kExplanation},
         {"baton.cluster.ClaimObstacle.why", kExplanation},
+        {"baton.v1.HostStorage.refusal", {.bytes = 400, .truncate = true}},
         {"baton.cluster.StorageProbe.error", kExplanation},
         {"baton.cluster.HostHeartbeat.VmReport.warning", kExplanation},
         // A VM's record keeps the latest.

@@ -77,6 +77,7 @@ v1::Host Views::of(const Host& host) const {
   view.set_state(state_of(host));
   view.set_fence_is_from_backup(view.state() == v1::Host::FENCED && !host.accounted_for);
   view.set_run(host.record.run());
+  if (host.record.has_storage()) *view.mutable_storage() = host.record.storage();
   view.set_etag(etag_of(host, context_));
   view.set_cordoned(host.cordoned());
   for (const Cordon* cordon : host.cordons) *view.add_cordons() = cordon->stored();
@@ -148,6 +149,7 @@ v1::Vm Views::of(const Vm& vm) const {
       *view.add_blockers() = std::move(blocker.failure);
   }
   view.set_host(vm.record.owner());
+  view.set_storage(vm.owner->record.storage().id());
   view.set_epoch(vm.record.epoch());
   view.set_migration(vm.record.migration());
   if (!hypervisor::is_real_guest(vm.record.spec())) view.set_earlier_journals(vm.record.earlier_journals_size());

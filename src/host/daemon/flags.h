@@ -19,6 +19,7 @@ struct Settings {
   transport::TcpOptions peers;
   hypervisor::ProcessOptions hypervisor;
   std::filesystem::path storage_dir;
+  bool allows_unsafe_mount = false;
   RealGuests real_guests;
   std::filesystem::path test_points;
   // Where proc/ and sys/ describe the machine.

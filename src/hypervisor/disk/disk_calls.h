@@ -26,12 +26,22 @@ struct DiskCall {
     kMakeFolder,
     kList,
     // The calls of storage/storage.h. Each is given the folder, the cluster's id, a path and the content, with a zero
-    // after all but the last. Its result begins with a StorageAnswer.
+    // after all but the last. Its result begins with a StorageAnswer. The cluster's id may be followed by '/' and the
+    // storage's, and an `offset` of 1 expects a sound mount: see Storage::expect.
     kStorageCreate,
     kStorageRead,
     kStorageReadNewest,
     kStorageLookFor,
     kStorageOverwrite,
+    // Its content is the draft's path.
+    kStoragePublish,
+    kStorageWriteDraft,
+    kStorageDiscard,
+    // Its result's content is a RehearsalTimes.
+    kStorageRehearse,
+    // Its content is the VM's name.
+    kStorageLookForLock,
+    kStorageExamineMount,
   };
 
   Kind kind = kRelease;
@@ -49,8 +59,16 @@ struct DiskAnswer {
 
 // A storage::Result. Its content or its error follows.
 struct StorageAnswer {
+  // The `number` of a call that has failed because the storage or its mount is not as expected.
+  static constexpr uint64_t kMountHasChanged = 1;
+
   uint64_t status = 0;
   uint64_t number = 0;
+};
+
+struct RehearsalTimes {
+  uint64_t outside_pause_us = 0;
+  uint64_t lock_us = 0;
 };
 
 // Both block, and fail once the other end has closed.

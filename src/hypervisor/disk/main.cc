@@ -13,51 +13,12 @@
 #include "base/version.h"
 #include "hypervisor/disk/disk_calls.h"
 #include "hypervisor/ipc/spawn.h"
-#include "storage/folder/folder.h"
-#include "storage/storage.h"
+#include "storage/folder/storage_calls.h"
 
 namespace baton::hypervisor {
 namespace {
 
 namespace fs = std::filesystem;
-
-storage::Result use_storage(const DiskCall& call, std::string_view given) try {
-  using enum storage::Result::Status;
-  const auto take = [&] {
-    std::string word(given.substr(0, given.find('\0')));
-    given = given.substr(word.size() + 1);
-    return word;
-  };
-  const fs::path root = take();
-  const storage::Folder folder(root);
-  const ClusterId cluster{take()};
-  fs::path path = take();
-  if (call.kind != DiskCall::kStorageRead || path != storage::kClusterIdFile) folder.require(cluster);
-  if (call.kind == DiskCall::kStorageCreate) return {folder.create(path, given) ? kOk : kExists};
-  if (call.kind == DiskCall::kStorageLookFor) return {fs::is_regular_file(root / path) ? kOk : kAbsent};
-  if (call.kind == DiskCall::kStorageOverwrite) {
-    folder.overwrite(path, given);
-    return {kOk};
-  }
-
-  uint64_t number = 0;
-  if (call.kind == DiskCall::kStorageReadNewest) {
-    if (call.number == 0) folder.require_writable();
-    number = folder.newest(path, call.number);
-    if (number == 0) return {kAbsent};
-    path /= std::to_string(number);
-  }
-  if (std::optional<std::string> content = folder.read(path)) return {kOk, number, std::move(*content)};
-  if (number == 0) return {kAbsent};
-  return {.error = path.string() + " has gone from the storage, or its mount answers from a cache"};
-} catch (const std::exception& error) {
-  return {.error = error.what()};
-}
-
-std::string to_bytes(const storage::Result& result) {
-  const StorageAnswer head{static_cast<uint64_t>(result.status), result.number};
-  return std::string(reinterpret_cast<const char*>(&head), sizeof head) + result.content + result.error;
-}
 
 // Each method returns false, with errno set, if it fails.
 class Server {
@@ -103,7 +64,13 @@ class Server {
       case DiskCall::kStorageReadNewest:
       case DiskCall::kStorageLookFor:
       case DiskCall::kStorageOverwrite:
-        result = to_bytes(use_storage(call, given));
+      case DiskCall::kStoragePublish:
+      case DiskCall::kStorageWriteDraft:
+      case DiskCall::kStorageDiscard:
+      case DiskCall::kStorageRehearse:
+      case DiskCall::kStorageLookForLock:
+      case DiskCall::kStorageExamineMount:
+        result = storage::serve_call(call, given);
         return true;
     }
     errno = ENOSYS;

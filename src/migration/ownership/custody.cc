@@ -25,10 +25,7 @@ bool same_request(const cluster::Change& one, const cluster::Change& other) {
 }  // namespace
 
 Custody::Custody(const HostFacts& host, storage::Registry& registry, const VmName& vm, bool adopted)
-    : host_(host),
-      claim_(registry, vm, adopted),
-      claim_timer_(registry, vm),
-      process_(adopted ? Process::kSilent : Process::kNone) {}
+    : host_(host), claim_(registry, vm, adopted), process_(adopted ? Process::kSilent : Process::kNone) {}
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
   if (view.revision() == view_.revision()) {
@@ -73,6 +70,7 @@ void Custody::on_reply(Time now, const cluster::ChangeReply& reply) {
   start.set_epoch(record().epoch());
   start.set_first_boot(record().epoch() == record().first_epoch() + 1);
   claim_.on_process(holder(record().epoch(), 0));
+  note_disks();
   if (hypervisor::has_journal(record().spec()))
     claim_.on_journal(record(), reply.journal().empty() ? 0 : reply.journal().rbegin()->to());
 }
@@ -214,7 +212,6 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   Wish wish = reconcile(now, actions);
   if (!wish) wish = release(actions);
   const Time claim_due = advance_claim(now, actions);
-  const Time timing_due = time_claim(now);
   // The VM must not be listed as running meanwhile.
   if (wish && wish->kind() == Change::POWERED_OFF && awaits_claim(*wish) && !claim_.obstacle().why().empty())
     wish = change(Change::STOPPED, 0);
@@ -227,7 +224,7 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
 
   const bool attempt_began = !had_attempt && (source_ || destination_);
   const Time start_due = !has_process() && now < no_start_before_ ? no_start_before_ : kNever;
-  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due, timing_due});
+  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due});
 }
 
 Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
@@ -263,11 +260,8 @@ Time Custody::advance_destination(Time now, Actions& actions) {
   if (open) destination_->on_record(record().attempt(), actions);
   destination_->on_claim(claim_.receiver(), claim_.obstacle().why(), actions);
   if (claim_.holds_alone()) destination_->on_claimed(actions);
-  if (would_withhold_turn(now) && claim_.is_cut_off(now, kTurnWaitsForStorage))
+  if (needs_storage_soon() && claim_.stays_unready(now, kTurnWaitsForStorage))
     destination_->drop_for_storage(claim_.obstacle().why(), actions);
-  // Storage that is full or read-only can still be read.
-  if (const std::string obstacle = claim_timer_.obstacle(now, kTurnWaitsForStorage); !obstacle.empty())
-    destination_->drop_for_storage(obstacle, actions);
   const Time due = destination_->advance(now, actions);
   if (destination_->ending() && process_ == Process::kIncoming) {
     process_ = Process::kSpent;

@@ -14,7 +14,6 @@
 #include "migration/ownership/journal_relay.h"
 #include "migration/protocol/destination.h"
 #include "migration/protocol/source.h"
-#include "storage/claim_timer.h"
 #include "storage/claimant.h"
 
 namespace baton::migration {
@@ -112,7 +111,8 @@ class Custody {
 
   Time advance_claim(Time now, Actions& actions);
   storage::Claimant::Need claim_needed() const;
-  Time time_claim(Time now);
+  void pass_on_timing(Time now);
+  storage::Claimant::Need claim_needed_to_arrive() const;
   bool needs_storage_soon() const;
   bool restart_is_ordered() const;
   claims::Holder holder(uint64_t epoch, uint64_t arrived_by) const;
@@ -124,6 +124,7 @@ class Custody {
   void follow_claim(Actions& actions);
 
   Wish start_once_claimed(Actions& actions);
+  void note_disks();
   void abandon_start();
   void resume_once_claimed(Time now, Actions& actions);
   void kill(std::string_view why, Actions& actions);
@@ -141,7 +142,6 @@ class Custody {
 
   const HostFacts& host_;
   storage::Claimant claim_;
-  storage::ClaimTimer claim_timer_;
   std::string noted_obstacle_;
   // The record lets the copy that gave up resume, as of the last `advance`.
   bool wants_to_resume_ = false;

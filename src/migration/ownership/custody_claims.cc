@@ -1,14 +1,21 @@
 // Where the handover meets the VM's claim: which claim the process needs, and what must wait for it.
+#include <fmt/core.h>
+
 #include "hypervisor/backends.h"
 #include "migration/ending.h"
 #include "migration/ownership/custody.h"
 #include "migration/ownership/record.h"
+#include "qemu/settings/settings.h"
 
 namespace baton::migration {
 
 using Need = storage::Claimant::Need;
 
 namespace {
+
+// The requests about locks that QEMU 10.0 makes in a pause for each disk: to give it up, and to take it over.
+constexpr int kLocksToLeave = 4;
+constexpr int kLocksToArrive = 10;
 
 // `vm recover` leaves a real guest's at 0, until it is stopped or started.
 bool is_as_recovered(const cluster::VmRecord& record) {
@@ -19,13 +26,18 @@ bool is_as_recovered(const cluster::VmRecord& record) {
 
 Time Custody::advance_claim(Time now, Actions& actions) {
   claim_.keep_checking(needs_storage_soon());
+  claim_.set_new_here(record().epoch_run() == 0);
   claim_.set_reported_ends(record().leftovers());
   // Only a record from a backup can be older than another VM's claim on its name.
   claim_.look_back_for(is_as_recovered(record()) ? record().id() : 0);
   const Need need = claim_needed();
   const bool has_successor = need == Need::kShare || need == Need::kResume || need == Need::kResumeIfNeverRun;
   const bool had_calls_left = claim_.has_calls_left();
-  const Time due = claim_.advance(now, need, has_successor ? successor() : claims::Holder{});
+  const bool had_heard = claim_.has_heard_lately(now);
+  Time due = claim_.advance(now, need, has_successor ? successor() : claims::Holder{});
+  // The attempt, or a restart, waits for this.
+  if (claim_.is_checking() && !had_heard && claim_.has_heard_lately(now)) due = now;
+  pass_on_timing(now);
   follow_claim(actions);
   const cluster::ClaimObstacle& obstacle = claim_.obstacle();
   // An end may turn out to need no call, and then no answer wakes what waits for it.
@@ -38,19 +50,25 @@ Time Custody::advance_claim(Time now, Actions& actions) {
   return now;
 }
 
-Time Custody::time_claim(Time now) {
-  const bool claims_first = destination_ && destination_->claims_first();
-  const bool pause_is_near = claims_first && claim_.is_checking() && !destination_->in_pause();
-  const Time due = claim_timer_.advance(now, pause_is_near ? claim_.receiver() : nullptr);
-  if (const auto time = claim_timer_.latest(now); time && claims_first) destination_->set_claim_time(*time);
-  return due;
+void Custody::pass_on_timing(Time now) {
+  const storage::PauseTimer::Timing* timing = claim_.timing(now);
+  if (!timing) return;
+  const Duration one_lock_each = record().spec().qemu().disks_size() * timing->lock;
+  if (source_) source_->set_lock_time(kLocksToLeave * one_lock_each);
+  if (destination_ && destination_->claims_first())
+    destination_->set_claim_time(timing->claim + kLocksToArrive * one_lock_each);
+}
+
+Need Custody::claim_needed_to_arrive() const {
+  if (destination_ && destination_->takes_over()) return Need::kTakeOver;
+  if (!destination_ || !destination_->expects_shared_claim() || !claim_.receiver()) return Need::kReceive;
+  return destination_->claims_first() ? Need::kDraft : Need::kSeeShared;
 }
 
 Need Custody::claim_needed() const {
   if (next_start_) return Need::kStart;
   if (wants_to_start_) return Need::kInquire;
-  if (process_ == Process::kIncoming)
-    return destination_ && destination_->takes_over() ? Need::kTakeOver : Need::kReceive;
+  if (process_ == Process::kIncoming) return claim_needed_to_arrive();
   if (process_ != Process::kHeld || !claim_.knows_process()) return Need::kNothing;
   if (given_up()) {
     if (!wants_to_resume_) return Need::kNothing;
@@ -69,8 +87,8 @@ Need Custody::claim_needed() const {
 // that is ended for a restart stays down until its end has been written.
 bool Custody::needs_storage_soon() const {
   if (process_ == Process::kIncoming) {
-    return destination_ && !destination_->takes_over() && claim_.receiver() &&
-           (claim_.is_checking() || destination_->turn_wish() || destination_->was_probed());
+    return destination_ && !destination_->in_pause() && !destination_->had_finish() && claim_.receiver() &&
+           (destination_->has_asked_for_a_turn() || destination_->was_probed());
   }
   if (!runs() || !claim_.knows_process()) return false;
   return restart_is_ordered() || (source_ && source_->wants_claim() && hypervisor::is_real_guest(record().spec()));
@@ -79,7 +97,7 @@ bool Custody::needs_storage_soon() const {
 // A VM that arrived while this host's mount had failed could confirm no write.
 bool Custody::withholds_turn(Time now) const {
   return destination_ && destination_->turn_wish() && !destination_->in_pause() && !destination_->awaits_quiet() &&
-         (!claim_.has_heard_lately(now) || (destination_->claims_first() && !claim_timer_.latest(now)));
+         !claim_.is_ready(now);
 }
 
 bool Custody::would_withhold_turn(Time now) const {
@@ -187,7 +205,7 @@ void Custody::follow_claim(Actions& actions) {
 }
 
 Custody::Wish Custody::start_once_claimed(Actions& actions) {
-  if (!claim_.holds_alone()) {
+  if (!claim_.may_start()) {
     if (!record().has_attempt() || claim_.obstacle().why().empty()) return std::nullopt;
     Change withdrawal = change(Change::ASK, record().attempt().number());
     *withdrawal.mutable_ending() =
@@ -201,6 +219,14 @@ Custody::Wish Custody::start_once_claimed(Actions& actions) {
   actions.add(action::Launch{hypervisor::backend_of(record().spec())});
   *actions.to_vm({}).mutable_start() = *std::exchange(next_start_, std::nullopt);
   return std::nullopt;
+}
+
+void Custody::note_disks() {
+  std::vector<std::string> images;
+  for (const v1::QemuDisk& disk : record().spec().qemu().disks()) {
+    if (!disk.read_only()) images.push_back(fmt::format("{}/{}", qemu::kImageFolder, disk.image()));
+  }
+  claim_.on_disks(std::move(images));
 }
 
 void Custody::abandon_start() {

@@ -52,7 +52,8 @@ Custody::Wish Custody::reconcile(Time now, Actions& actions) {
 Custody::Wish Custody::without_process(Time now, Actions& actions) {
   const cluster::Attempt& attempt = record().attempt();
   if (next_start_) {
-    const bool stands = record().epoch() == next_start_->epoch() && host_.name.is(record().owner()) &&
+    const bool is_called_off = record().power() != cluster::VmRecord::ON && claim_.obstacle().disk_is_locked();
+    const bool stands = !is_called_off && record().epoch() == next_start_->epoch() && host_.name.is(record().owner()) &&
                         record().lineage() == next_start_->identity().lineage() && !record().deleting();
     const bool is_cut_off = give_back_ == GiveBack::kIfCutOff && claim_.is_cut_off(now, kStartWaitsForStorage);
     const bool gives_back = stands && (is_cut_off || give_back_ == GiveBack::kAtOnce || claim_.is_stale());

@@ -113,6 +113,7 @@ void Destination::on_frame(const peer::Frame& frame, uint32_t channel, Actions& 
     if (stage_ >= Stage::kReceiving) return;
     resumable_ = frame.offer().resumable() && dialect_ == Dialect::kReusable;
     claims_first_ = is_real_guest_ && frame.offer().allows_claiming_first();
+    source_writes_claims_ = claims_first_ || frame.offer().lineage() != 0;
     return;
   }
   if (frame.has_resume() && accepts(frame.resume())) return resume(frame.resume(), actions);
@@ -142,6 +143,7 @@ bool Destination::take_frame(const peer::Frame& frame, uint32_t channel, Actions
       return !reusable && legacy_.on_marker(frame.marker().device(), frame.marker().offset());
     case peer::Frame::kTurnRequest:
       turn_ = Turn{frame.turn_request()};
+      asked_for_a_turn_ = true;
       ++catching_up_;
       actions.to_vm(attempt_).mutable_catch_up();
       return true;

@@ -78,6 +78,9 @@ class Destination {
   Duration pause() const { return pause_.value_or(Duration{}); }
   Duration longest_possible_pause() const { return pause() + largest_budget_; }
   bool was_probed() const { return probed_; }
+  bool has_asked_for_a_turn() const { return asked_for_a_turn_; }
+  // The source has written a claim that names this copy too.
+  bool expects_shared_claim() const { return asked_for_a_turn_ && source_writes_claims_; }
   bool claims_first() const { return claims_first_; }
   // For the source, with its turn.
   void set_claim_time(Duration time) { claim_time_ = time; }
@@ -147,7 +150,9 @@ class Destination {
   HostName source_;
   Duration stop_time_;
   bool is_real_guest_;
+  bool source_writes_claims_ = false;
   bool claims_first_ = false;
+  bool asked_for_a_turn_ = false;
   Duration claim_time_{};
   Stage stage_ = Stage::kLaunching;
   // From the first offer.

@@ -35,6 +35,8 @@ class Source {
   void on_record_closed(Time now, Actions& actions);
   // Whether the VM's newest claim names both ends, without which it does not pause; and any obstacle to that.
   void on_claim(bool shared, const std::string& obstacle);
+  // What a pause would wait for the storage as this host gives up its locks.
+  void set_lock_time(Duration time) { lock_time_ = time; }
   // It has given up, and the record says that the VM stays here.
   void on_refused(Time now);
   void on_process_lost(Actions& actions);
@@ -188,6 +190,7 @@ class Source {
   std::string claim_obstacle_;
   // What the destination needs for its claim in the pause, as of its latest turn; and whether that was too long.
   Duration claim_time_{};
+  Duration lock_time_{};
   bool claim_is_too_slow_ = false;
   // The destination's process, as a claim names it.
   claims::Holder receiver_;

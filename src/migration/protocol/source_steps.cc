@@ -250,7 +250,7 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
   const bool clearing = !flow_.path_is_clear && situation.now - *turn_->granted_at < host_.tick * 3 / 4;
   if (!gate_open || !flow_.room_to_pause || clearing) return situation.now + host_.tick / 16;
   // The prediction leaves a fifth of the budget spare, and a claim may have half of that.
-  const Duration excess = claim_time_ - limits_.pause_budget / 10;
+  const Duration excess = claim_time_ + lock_time_ - limits_.pause_budget / 10;
   claim_is_too_slow_ = excess > Duration::zero() && !situation.fits(situation.pause_with_flush() + excess);
   if (claim_is_too_slow_) {
     give_turn_back(actions);
@@ -303,7 +303,7 @@ void Source::pause(const Situation& situation, Actions& actions) {
   limits_.pause_budget = std::min(limits_.pause_budget, limits_.allowance - guest_lost());
   convergence_.on_pause(situation.now);
   regrew_in_pause_.clear();
-  tally_.set_predicted_pause_us(to_us(situation.pause_with_flush()));
+  tally_.set_predicted_pause_us(to_us(situation.pause_with_flush() + claim_time_ + lock_time_));
   demand_.urgency = Urgency::kPaused;
   demand_.watches_destination = false;
   demand_.pause_transfer = situation.time_to_send(situation.left());
@@ -334,6 +334,10 @@ Duration Source::margin_for_a_stall(const Situation& situation) const {
 }
 
 std::string Source::describe_slow_claim() const {
+  if (lock_time_ > claim_time_) {
+    return fmt::format("{} takes {} to give up its locks on the shared storage, which a pause of {} has no time for",
+                       host_.name.value, to_string(lock_time_), to_string(limits_.pause_budget));
+  }
   return fmt::format("{} takes {} to write a claim to the shared storage, which a pause of {} has no time for",
                      destination_.value, to_string(claim_time_), to_string(limits_.pause_budget));
 }

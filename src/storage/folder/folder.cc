@@ -1,6 +1,7 @@
 // A file is written and synced under a temporary name, and then linked to its own, which only one host can do.
 #include "storage/folder/folder.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/random.h>
 #include <sys/stat.h>
@@ -8,6 +9,8 @@
 #include <array>
 
 #include "base/system_error.h"
+#include "storage/folder/mount_rules.h"
+#include "storage/folder/shared_files.h"
 #include "storage/storage.h"
 
 namespace baton::storage {
@@ -18,6 +21,9 @@ namespace fs = std::filesystem;
 constexpr size_t kLargestFile = 16 << 20;
 // Other hosts write here. A symbolic link must not lead this one elsewhere, nor a pipe hold it.
 constexpr int kReadFlags = O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+constexpr int kLookupFlags = O_PATH | O_NOFOLLOW | O_CLOEXEC;
+// About that of a claim.
+constexpr size_t kRehearsalSize = 200;
 
 // Setting the permissions afterwards would leave, after a crash, a folder in which no other host could write.
 class WithoutUmask {
@@ -28,11 +34,19 @@ class WithoutUmask {
   const mode_t before_ = ::umask(0);
 };
 
+std::string random_draft_name() {
+  uint64_t number = 0;
+  BATON_CHECK(::getrandom(&number, sizeof number, 0) == sizeof number);
+  return ".draft-" + std::to_string(number);
+}
+
 // A new file with a temporary name.
 class Draft {
  public:
-  Draft(int folder, mode_t mode)
-      : folder_(folder), file_(::openat(folder, name(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode)) {}
+  Draft(int folder, mode_t mode, std::string name = random_draft_name())
+      : folder_(folder),
+        name_(std::move(name)),
+        file_(::openat(folder, name_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, mode)) {}
   ~Draft() {
     if (!file_) return;
     // NFS renames a file that is removed while it is open.
@@ -42,6 +56,7 @@ class Draft {
 
   const Descriptor& file() const { return file_; }
   const char* name() const { return name_.c_str(); }
+  void keep() { file_ = {}; }
 
   bool write(std::string_view bytes) const {
     while (!bytes.empty()) {
@@ -53,21 +68,22 @@ class Draft {
   }
 
  private:
-  static std::string random_name() {
-    uint64_t number = 0;
-    BATON_CHECK(::getrandom(&number, sizeof number, 0) == sizeof number);
-    return ".draft-" + std::to_string(number);
-  }
-
   const int folder_;
-  const std::string name_ = random_name();
+  const std::string name_;
   Descriptor file_;
 };
 
 // Empty if the text is no id.
-ClusterId cluster_id_in(const std::string& text) {
+std::string id_in(const std::string& text) {
   const std::string id = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
-  return ClusterId{is_valid_name(id) ? id : ""};
+  return is_valid_name(id) ? id : "";
+}
+
+// A name that is there stays there, so only an absence can be out of date.
+Descriptor open_afresh(const Descriptor& folder, const char* name, int flags) {
+  if (Descriptor file{::openat(folder.get(), name, flags)}; file || errno != ENOENT) return file;
+  forget_absent_names(folder);
+  return Descriptor{::openat(folder.get(), name, flags)};
 }
 
 }  // namespace
@@ -79,43 +95,70 @@ Folder::Folder(fs::path path)
   mode_ = status.st_mode & ACCESSPERMS;
 }
 
-void Folder::assign_to(const ClusterId& cluster) const {
+void Folder::assign_to(const ClusterId& cluster, const std::string& id) const {
+  if (read(kClusterIdFile)) require(cluster);
+  // This comes first, since an agent that is waiting would otherwise be quicker.
+  if (!id.empty() && !create(kStorageIdFile, id + '\n') && storage_id() != id) {
+    throw std::runtime_error(path_.string() + " is already storage " + storage_id() + ". If it has replaced " + id +
+                             " and no real guest has used it yet, write that to its file " + kStorageIdFile);
+  }
   create(kClusterIdFile, cluster.value + '\n');
   require(cluster);
 }
 
 void Folder::require(const ClusterId& cluster) const {
-  const std::optional<std::string> text = read(kClusterIdFile);
+  const std::optional<std::string> text = read_constant(kClusterIdFile);
   if (!text) throw std::runtime_error(path_.string() + " holds no cluster's id; mount the guests' storage there");
-  const ClusterId found = cluster_id_in(*text);
+  const ClusterId found{id_in(*text)};
   if (found.value.empty()) throw std::runtime_error((path_ / kClusterIdFile).string() + " holds no valid id");
   if (found == cluster) return;
   throw std::runtime_error(path_.string() + " is the storage of cluster '" + found.value + "', not of '" +
                            cluster.value + "'; each cluster needs a folder of its own");
 }
 
+std::string Folder::storage_id() const {
+  return id_in(read_constant(kStorageIdFile).value_or(""));
+}
+
 // A mount's flags do not show a server that refuses writes, as GlusterFS does without its quorum.
-void Folder::require_writable() const {
-  const Draft draft(root_.get(), mode_ & 0644);
-  if (!draft.file() || !draft.write("\n")) fail("write to", "");
+void Folder::require_writable(const fs::path& folder) const {
+  const Descriptor own = open_parent(folder / "1", /*make=*/false);
+  const Draft draft(own ? own.get() : root_.get(), mode_ & 0644);
+  if (!draft.file() || !draft.write("\n")) fail("write to", own ? folder : "");
+}
+
+std::string Folder::mount_refusal() const {
+  return refusal_of(mount_of(root_));
 }
 
 std::optional<std::string> Folder::read(const fs::path& name) const {
+  const Descriptor file = open_to_read(name);
+  if (!file) return std::nullopt;
+  forget_contents(file);
+  return contents(file, name);
+}
+
+std::optional<std::string> Folder::read_constant(const fs::path& name) const {
+  const Descriptor file = open_to_read(name);
+  return file ? std::optional{contents(file, name)} : std::nullopt;
+}
+
+Descriptor Folder::open_to_read(const fs::path& name) const {
   const Descriptor parent = open_parent(name, /*make=*/false);
-  if (!parent) return std::nullopt;
-  const Descriptor file{::openat(parent.get(), name.filename().c_str(), kReadFlags)};
-  if (file) return contents(file, name);
-  if (errno != ENOENT) fail("open", name);
-  return std::nullopt;
+  if (!parent) return {};
+  Descriptor file = open_afresh(parent, name.filename().c_str(), kReadFlags);
+  if (!file && errno != ENOENT) fail("open", name);
+  return file;
 }
 
 uint64_t Folder::newest(const fs::path& folder, uint64_t known) const {
   const Descriptor parent = open_parent(folder / "1", /*make=*/false);
   if (!parent) return known;
+  forget_absent_names(parent);
   // A listing would cost more as the folder grows, and network filesystems cache listings.
   const auto exists = [&](uint64_t number) {
     const std::string name = std::to_string(number);
-    if (struct stat status = {}; ::fstatat(parent.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0) return true;
+    if (Descriptor{::openat(parent.get(), name.c_str(), kLookupFlags)}) return true;
     if (errno != ENOENT) fail("look for", folder / name);
     return false;
   };
@@ -131,17 +174,62 @@ bool Folder::create(const fs::path& name, std::string_view bytes) const {
   const Draft draft(parent.get(), mode_ & 0644);
   if (!draft.file() || !draft.write(bytes)) fail("write", name);
   sync(draft.file(), name);
+  return link(parent, draft.file(), draft.name(), name);
+}
 
+void Folder::write_draft(const fs::path& draft, std::string_view bytes) const {
+  const WithoutUmask without_umask;
+  const Descriptor parent = open_parent(draft, /*make=*/true);
+  Draft file(parent.get(), mode_ & 0644, draft.filename());
+  if (!file.file() || !file.write(bytes)) fail("write", draft);
+  sync(file.file(), draft);
+  file.keep();
+}
+
+bool Folder::publish(const fs::path& draft, const fs::path& name) const {
+  const Descriptor folder = open_parent(draft, /*make=*/false);
+  if (!folder) fail("open the folder of", draft, ENOENT);
+  const Descriptor parent{::openat(folder.get(), ".", kReadFlags | O_DIRECTORY)};
+  if (!parent) fail("open the folder of", draft);
+  const Descriptor file{::openat(parent.get(), draft.filename().c_str(), kReadFlags)};
+  if (!file) fail("open", draft);
+  return link(parent, file, draft.filename().c_str(), name);
+}
+
+void Folder::discard(const fs::path& draft) const {
+  if (const Descriptor parent = open_parent(draft, /*make=*/false))
+    ::unlinkat(parent.get(), draft.filename().c_str(), 0);
+}
+
+Folder::Rehearsal Folder::rehearse(const fs::path& folder) const {
+  const fs::path draft = folder / random_draft_name();
+  const fs::path name = folder / ("timing" + random_draft_name());
+  const absl::Cleanup remove_both = [&] {
+    for (const fs::path& each : {draft, name}) ::unlinkat(root_.get(), each.c_str(), 0);
+  };
+  write_draft(draft, std::string(kRehearsalSize, ' '));
+  const Time began = Time::clock::now();
+  publish(draft, name);
+  const Duration publishing = Time::clock::now() - began;
+
+  const Descriptor file{::openat(root_.get(), draft.c_str(), kReadFlags)};
+  const Time locking_began = Time::clock::now();
+  if (!file || !lock_as_qemu_does(file) || !is_locked_by_a_writer(file).has_value() || !unlock(file))
+    fail("lock", draft);
+  return {.publishing = publishing, .one_lock = (Time::clock::now() - locking_began) / 3};
+}
+
+bool Folder::link(const Descriptor& parent, const Descriptor& file, const char* draft, const fs::path& name) const {
   const fs::path leaf = name.filename();
-  if (::linkat(parent.get(), draft.name(), parent.get(), leaf.c_str(), 0) == 0) {
+  if (::linkat(parent.get(), draft, parent.get(), leaf.c_str(), 0) == 0) {
     // GlusterFS does not pass a folder's sync to its disk, but the file's takes the new link along.
-    sync(draft.file(), name);
+    sync(file, name);
     sync(parent, name);
     return true;
   }
   // Whatever the error, the link may have been made, and only its answer lost.
   const int error = errno;
-  const Descriptor winner{::openat(parent.get(), leaf.c_str(), kReadFlags)};
+  const Descriptor winner = open_afresh(parent, leaf.c_str(), kReadFlags);
   if (!winner) fail("create", name, error);
   sync(winner, name);
   sync(parent, name);
@@ -162,7 +250,10 @@ Descriptor Folder::open_parent(const fs::path& name, bool make) const {
   if (!folder) fail("open", name);
   for (const fs::path& part : name.parent_path()) {
     if (part == ".." || part == "/") fail("open", name, EINVAL);
-    const auto open = [&] { return Descriptor{::openat(folder.get(), part.c_str(), kReadFlags | O_DIRECTORY)}; };
+    // NFS asks its server about each folder that is really opened.
+    const auto open = [&] {
+      return open_afresh(folder, part.c_str(), (make ? kReadFlags : kLookupFlags) | O_DIRECTORY);
+    };
     Descriptor next = open();
     if (!next && errno == ENOENT) {
       if (!make) return {};
@@ -182,8 +273,8 @@ std::string Folder::contents(const Descriptor& file, const fs::path& name) const
   while (bytes.size() <= kLargestFile) {
     const ssize_t count = ::read(file.get(), buffer.data(), buffer.size());
     if (count < 0) fail("read", name);
-    if (count == 0) return bytes;
     bytes.append(buffer.data(), count);
+    if (count < std::ssize(buffer)) return bytes;
   }
   fail("read", name, EFBIG);
 }

@@ -11,6 +11,7 @@
 
 #include "base/descriptor.h"
 #include "base/ids.h"
+#include "base/units.h"
 
 namespace baton::storage {
 
@@ -20,26 +21,44 @@ class Folder {
  public:
   explicit Folder(std::filesystem::path path);
 
-  // Gives the folder to this cluster, unless it belongs to another.
-  void assign_to(const ClusterId& cluster) const;
+  // Gives the folder to this cluster, unless it belongs to another. Without `storage_id`, the first agent gives it one.
+  void assign_to(const ClusterId& cluster, const std::string& storage_id = "") const;
   // An empty mount point looks like storage on which no VM was ever claimed, so call this first.
   void require(const ClusterId& cluster) const;
-  // Throws if the storage is read-only or full, or this user may not write to it. It syncs nothing.
-  void require_writable() const;
+  // Empty if it has no valid one.
+  std::string storage_id() const;
+  // Throws if the storage is read-only or full, or this user may not write to it. It tries that in `folder` if there is
+  // one, since all hosts share the root. It syncs nothing.
+  void require_writable(const std::filesystem::path& folder) const;
+  // Why Baton's promises do not hold on its mount: see mount_rules.h.
+  std::string mount_refusal() const;
 
-  // Empty only if the storage says that there is no such file.
+  // Empty only if the storage says that there is no such file. The second saves a request, for one that never changes.
   std::optional<std::string> read(const std::filesystem::path& name) const;
+  std::optional<std::string> read_constant(const std::filesystem::path& name) const;
   // The last of the files 1, 2, 3 and so on in that folder, or 0. File `known` exists, unless that is 0.
   uint64_t newest(const std::filesystem::path& folder, uint64_t known) const;
   // Returns false if the name is taken, perhaps by an earlier try. Either way the file is synced. After a failure the
   // outcome is unknown. It changes the umask for a moment, so no other thread may be creating files.
   bool create(const std::filesystem::path& name, std::string_view bytes) const;
+  // As in Storage.
+  void write_draft(const std::filesystem::path& draft, std::string_view bytes) const;
+  bool publish(const std::filesystem::path& draft, const std::filesystem::path& name) const;
+  void discard(const std::filesystem::path& draft) const;
+  struct Rehearsal {
+    Duration publishing{};
+    Duration one_lock{};
+  };
+  Rehearsal rehearse(const std::filesystem::path& folder) const;
   // For a host's beat or a journal's mark, the only files that change. It must always have the same size.
   void overwrite(const std::filesystem::path& name, std::string_view bytes) const;
 
  private:
-  // The folder that holds `name`. Without `make`, it is empty if there is none.
+  // The folder that holds `name`. Without `make`, it is empty if there is none, and serves only for lookups.
   Descriptor open_parent(const std::filesystem::path& name, bool make) const;
+  bool link(const Descriptor& parent, const Descriptor& file, const char* draft,
+            const std::filesystem::path& name) const;
+  Descriptor open_to_read(const std::filesystem::path& name) const;
   std::string contents(const Descriptor& file, const std::filesystem::path& name) const;
   void sync(const Descriptor& file, const std::filesystem::path& name) const;
   [[noreturn]] void fail(std::string_view verb, const std::filesystem::path& name, int error = errno) const;

@@ -17,10 +17,17 @@ using hypervisor::DiskCall;
 
 // Calls mostly wait for syncs, which a filesystem does together if they come together.
 constexpr size_t kMostWorkers = 8;
+// More, which the other calls leave free.
+constexpr size_t kWorkersForPauses = 4;
 // By default, the limit on a call is then two weeks.
 constexpr size_t kMostDoublings = 16;
 // A host that moves no VM keeps no thread or process for its storage.
 constexpr Duration kLongestIdle = 5s;
+
+// Its timing must meet the same queues.
+bool is_part_of_a_pause(const DiskCall& call) {
+  return call.kind == DiskCall::kStoragePublish || call.kind == DiskCall::kStorageRehearse;
+}
 
 Result failure(const std::string& why) {
   return {.error = "cannot reach the storage through baton-disk: " + why};
@@ -53,16 +60,18 @@ class FolderStorage::Workers : public std::enable_shared_from_this<Workers> {
 
   void add(Job job) {
     const std::scoped_lock lock(mutex_);
-    jobs_.push_back(std::move(job));
+    const bool is_urgent = is_part_of_a_pause(job.call);
+    const auto place = is_urgent ? std::ranges::find_if_not(jobs_, is_part_of_a_pause, &Job::call) : jobs_.end();
+    const auto added = jobs_.insert(place, std::move(job));
     changed_.notify_one();
-    if (jobs_.size() <= threads_ - busy_ || threads_ == kMostWorkers) return;
+    if (jobs_.size() <= threads_ - busy_ || threads_ >= kMostWorkers + (is_urgent ? kWorkersForPauses : 0)) return;
     try {
       std::thread(&Workers::work, shared_from_this()).detach();
       ++threads_;
     } catch (const std::system_error& error) {
       if (threads_ > 0) return;
-      answer(jobs_.back().number, failure(error.what()));
-      jobs_.pop_back();
+      answer(added->number, failure(error.what()));
+      jobs_.erase(added);
     }
   }
 
@@ -76,7 +85,9 @@ class FolderStorage::Workers : public std::enable_shared_from_this<Workers> {
   void work() {
     Disk disk;
     std::unique_lock lock(mutex_);
-    const auto has_news = [this] { return !jobs_.empty() || owner_ == nullptr; };
+    const auto has_news = [this] {
+      return owner_ == nullptr || (!jobs_.empty() && (busy_ < kMostWorkers || is_part_of_a_pause(jobs_.front().call)));
+    };
     while (changed_.wait_for(lock, kLongestIdle, has_news) && owner_ != nullptr) {
       const Job job = std::move(jobs_.front());
       jobs_.pop_front();
@@ -136,9 +147,54 @@ void FolderStorage::read_newest(std::string folder, uint64_t known, Done done) {
   call({.kind = DiskCall::kStorageReadNewest, .number = known}, folder, "", std::move(done));
 }
 
+void FolderStorage::write_draft(std::string draft, std::string content, Done done) {
+  call({DiskCall::kStorageWriteDraft}, draft, content, std::move(done));
+}
+
+void FolderStorage::publish(std::string draft, std::string path, Done done) {
+  call({DiskCall::kStoragePublish}, path, draft, std::move(done));
+}
+
+void FolderStorage::discard(std::string draft) {
+  call({DiskCall::kStorageDiscard}, draft, "", [](const Result&) {});
+}
+
+void FolderStorage::rehearse(std::string folder, std::function<void(Rehearsed)> done) {
+  call({DiskCall::kStorageRehearse}, folder, "", [done = std::move(done)](const Result& result) {
+    hypervisor::RehearsalTimes times;
+    if (result.content.size() == sizeof times) std::memcpy(&times, result.content.data(), sizeof times);
+    done({from_us(times.outside_pause_us), from_us(times.lock_us), result.error});
+  });
+}
+
+void FolderStorage::look_for_lock(std::string image, std::string vm, Done done) {
+  call({DiskCall::kStorageLookForLock}, image, vm, std::move(done));
+}
+
+void FolderStorage::examine_mount(Done done) {
+  call({DiskCall::kStorageExamineMount}, "", "", [this, done = std::move(done)](Result result) {
+    if (allows_any_mount_) result.content.clear();
+    done(std::move(result));
+  });
+}
+
+void FolderStorage::expect(std::string id, bool sound, std::function<void()> on_change) {
+  expected_id_ = std::move(id);
+  expects_sound_mount_ = sound && !allows_any_mount_;
+  on_change_ = std::move(on_change);
+}
+
 void FolderStorage::call(DiskCall call, const std::string& path, const std::string& content, Done done) {
-  waiting_[++calls_] = std::move(done);
-  workers_->add({calls_, call, folder_.native() + '\0' + cluster_.value + '\0' + path + '\0' + content});
+  waiting_[++calls_] = [this, done = std::move(done)](Result result) {
+    const bool has_changed = result.status == Result::Status::kFailed &&
+                             std::exchange(result.number, 0) == hypervisor::StorageAnswer::kMountHasChanged;
+    // A copy, since it may replace itself.
+    if (const std::function<void()> on_change = has_changed ? on_change_ : nullptr) on_change();
+    done(std::move(result));
+  };
+  call.offset = expects_sound_mount_ ? 1 : 0;
+  const std::string ids = cluster_.value + (expected_id_.empty() ? "" : '/' + expected_id_);
+  workers_->add({calls_, call, folder_.native() + '\0' + ids + '\0' + path + '\0' + content});
 }
 
 }  // namespace baton::storage

@@ -29,12 +29,21 @@ class FolderStorage final : public Storage {
 
   // Every call but a read of kClusterIdFile fails, unless the folder holds this id at that moment.
   void set_cluster(ClusterId cluster) { cluster_ = std::move(cluster); }
+  // It then finds fault with no mount.
+  void allow_any_mount() { allows_any_mount_ = true; }
 
   void create(std::string path, std::string content, Done done) override;
   void overwrite(std::string path, std::string content, Done done) override;
   void read(std::string path, Done done) override;
   void look_for(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
+  void write_draft(std::string draft, std::string content, Done done) override;
+  void publish(std::string draft, std::string path, Done done) override;
+  void discard(std::string draft) override;
+  void rehearse(std::string folder, std::function<void(Rehearsed)> done) override;
+  void look_for_lock(std::string image, std::string vm, Done done) override;
+  void examine_mount(Done done) override;
+  void expect(std::string id, bool sound, std::function<void()> on_change) override;
 
  private:
   class Workers;
@@ -43,6 +52,10 @@ class FolderStorage final : public Storage {
 
   const std::filesystem::path folder_;
   ClusterId cluster_;
+  bool allows_any_mount_ = false;
+  std::string expected_id_;
+  bool expects_sound_mount_ = false;
+  std::function<void()> on_change_;
   uint64_t calls_ = 0;
   // By the call's number. They stay on the agent's thread.
   std::map<uint64_t, Done> waiting_;

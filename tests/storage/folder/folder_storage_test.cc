@@ -10,6 +10,7 @@
 #include <future>
 
 #include "storage/folder/folder.h"
+#include "storage/folder/shared_files.h"
 #include "tests/support/scratch.h"
 
 namespace baton::storage {
@@ -117,6 +118,54 @@ TEST_F(FolderStorageTest, AFolderThatIsMissingOrEmptyOrAnothersSaysNothingOfClai
   fs::remove_all(root_);
   fs::rename(scratch_.path() / "away", root_);
   EXPECT_EQ(read_newest("vms/db").status, kOk);
+}
+
+TEST_F(FolderStorageTest, AnotherStorageOfTheClusterIsNeitherReadNorWritten) {
+  int changes = 0;
+  create(kStorageIdFile, "second\n");
+  storage_.expect("first", /*sound=*/true, [&] { ++changes; });
+  for (const Result& result : {read("vms/db/1"), read_newest("vms/db"), create("vms/db/1")})
+    EXPECT_THAT(result, FieldsAre(kFailed, 0, "", HasSubstr("is storage second")));
+  EXPECT_EQ(changes, 3);
+  EXPECT_EQ(read(kStorageIdFile).content, "second\n");
+  storage_.expect("second", /*sound=*/true, [&] { ++changes; });
+  EXPECT_EQ(read_newest("vms/db").status, kAbsent);
+}
+
+TEST_F(FolderStorageTest, ADraftIsPublishedUnlessTheNameIsTaken) {
+  const auto draft_and_publish = [&](const std::string& content) {
+    const std::string draft = "vms/db/.draft-" + content;
+    EXPECT_EQ(await(std::bind_front(&Storage::write_draft, &storage_, draft, content)).status, kOk);
+    return await(std::bind_front(&Storage::publish, &storage_, draft, "vms/db/1")).status;
+  };
+  EXPECT_EQ(draft_and_publish("one"), kOk);
+  EXPECT_EQ(draft_and_publish("two"), kExists);
+  Folder(root_).discard("vms/db/.draft-one");
+  EXPECT_EQ(read("vms/db/1").content, "one");
+  EXPECT_EQ(await(std::bind_front(&Storage::publish, &storage_, "vms/db/.draft-one", "vms/db/2")).status, kFailed);
+}
+
+TEST_F(FolderStorageTest, ARehearsalLeavesNothing) {
+  std::optional<Rehearsed> rehearsed;
+  storage_.rehearse("hosts/a", [&](Rehearsed result) { rehearsed = std::move(result); });
+  while (!rehearsed) io_.run_one();
+  EXPECT_EQ(rehearsed->error, "");
+  EXPECT_GT(rehearsed->outside_pause, 0s);
+  EXPECT_TRUE(fs::is_empty(root_ / "hosts/a"));
+}
+
+TEST_F(FolderStorageTest, FindsAWritersLockOnAVmsOwnImage) {
+  const auto look = [&](const std::string& vm) {
+    return await(std::bind_front(&Storage::look_for_lock, &storage_, "images/db.raw", vm)).status;
+  };
+  EXPECT_EQ(look("db"), kAbsent);
+  create("images/db.raw");
+  fs::create_symlink("db", root_ / "images/db.raw.owner");
+  const Descriptor qemus{::open((root_ / "images/db.raw").c_str(), O_RDONLY | O_CLOEXEC)};
+  EXPECT_EQ(look("db"), kAbsent);
+  ASSERT_TRUE(lock_as_qemu_does(qemus));
+  EXPECT_EQ(look("db"), kOk);
+  EXPECT_EQ(look("other"), kAbsent);
 }
 
 TEST_F(FolderStorageTest, OnlyAMissingFileIsAbsent) {

@@ -1,0 +1,148 @@
+// Each call opens the folder afresh, and checks through that descriptor that it is the right one.
+#include "storage/folder/storage_calls.h"
+
+#include "base/system_error.h"
+#include "storage/folder/folder.h"
+#include "storage/folder/shared_files.h"
+#include "storage/storage.h"
+
+namespace baton::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using hypervisor::DiskCall;
+using hypervisor::RehearsalTimes;
+using hypervisor::StorageAnswer;
+using enum Result::Status;
+
+struct Request {
+  Request(const DiskCall& call, std::string_view given) : kind(call.kind), known(call.number), sound(call.offset != 0) {
+    const auto take = [&] {
+      std::string word(given.substr(0, given.find('\0')));
+      given = given.substr(word.size() + 1);
+      return word;
+    };
+    root = take();
+    const fs::path ids = take();
+    cluster.value = ids.has_parent_path() ? ids.parent_path() : ids;
+    storage_id = ids.has_parent_path() ? ids.filename() : "";
+    path = take();
+    content = given;
+  }
+
+  DiskCall::Kind kind;
+  uint64_t known;
+  bool sound;
+  fs::path root;
+  ClusterId cluster;
+  std::string storage_id;
+  fs::path path;
+  std::string_view content;
+};
+
+template <typename Struct>
+std::string bytes_of(const Struct& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+// Returns how the folder or its mount differs from what the agent expects, if it does. Throws if it is not the
+// cluster's.
+std::string check_folder(const Folder& folder, const Request& request) {
+  // A draft's name is on no other storage.
+  if (request.kind == DiskCall::kStoragePublish || request.kind == DiskCall::kStorageDiscard) return "";
+  if (request.kind == DiskCall::kStorageRead && request.path == kClusterIdFile) return "";
+  const bool is_exempt = request.path == kStorageIdFile || request.kind == DiskCall::kStorageExamineMount;
+  if (request.storage_id.empty() || is_exempt) {
+    folder.require(request.cluster);
+    return "";
+  }
+  // The agent has seen that id beside the cluster's, so one read stands for both.
+  if (const std::string found = folder.storage_id(); found != request.storage_id) {
+    folder.require(request.cluster);
+    return describe_wrong_storage(found.empty() ? "without an id" : found, request.storage_id);
+  }
+  const bool takes_a_vm_on = request.kind == DiskCall::kStorageReadNewest && request.known == 0;
+  return request.sound && takes_a_vm_on ? folder.mount_refusal() : "";
+}
+
+Result read_newest(const Folder& folder, const Request& request) {
+  if (request.known == 0) folder.require_writable(request.path);
+  const uint64_t number = folder.newest(request.path, request.known);
+  if (number == 0) return {kAbsent};
+  const fs::path path = request.path / std::to_string(number);
+  if (std::optional<std::string> content = folder.read_constant(path)) return {kOk, number, std::move(*content)};
+  return {.error = path.string() + " has gone from the storage, or its mount answers from a cache"};
+}
+
+Result rehearse(const Folder& folder, const fs::path& path, Time began) {
+  const Folder::Rehearsal took = folder.rehearse(path);
+  const RehearsalTimes times{to_us(Time::clock::now() - began - took.publishing), to_us(took.one_lock)};
+  return {.status = kOk, .content = bytes_of(times)};
+}
+
+// An image that is another VM's, or cannot be opened, is for the start to report. See qemu/machine/image_users.h.
+Result look_for_lock(const fs::path& image, std::string_view vm) {
+  std::error_code ignored;
+  const fs::path owner = fs::canonical(image, ignored).concat(".owner");
+  forget_absent_names_beside(owner);
+  if (fs::read_symlink(owner, ignored) != vm) return {kAbsent};
+  const Descriptor file{::open(image.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+  if (!file) return {kAbsent};
+  const std::optional<bool> is_locked = is_locked_by_a_writer(file);
+  if (!is_locked) throw_system_error("cannot look for a lock on " + image.string());
+  return {*is_locked ? kOk : kAbsent};
+}
+
+Result look_for(const fs::path& file) {
+  forget_absent_names_beside(file);
+  return {fs::is_regular_file(file) ? kOk : kAbsent};
+}
+
+Result carry_out(const Request& request) {
+  const Folder folder(request.root);
+  const Time began = Time::clock::now();
+  if (std::string change = check_folder(folder, request); !change.empty())
+    return {.number = StorageAnswer::kMountHasChanged, .error = std::move(change)};
+  switch (request.kind) {
+    case DiskCall::kStorageCreate:
+      return {folder.create(request.path, request.content) ? kOk : kExists};
+    case DiskCall::kStorageReadNewest:
+      return read_newest(folder, request);
+    case DiskCall::kStorageLookFor:
+      return look_for(request.root / request.path);
+    case DiskCall::kStorageOverwrite:
+      folder.overwrite(request.path, request.content);
+      return {kOk};
+    case DiskCall::kStoragePublish:
+      return {folder.publish(request.content, request.path) ? kOk : kExists};
+    case DiskCall::kStorageWriteDraft:
+      folder.write_draft(request.path, request.content);
+      return {kOk};
+    case DiskCall::kStorageDiscard:
+      folder.discard(request.path);
+      return {kOk};
+    case DiskCall::kStorageRehearse:
+      return rehearse(folder, request.path, began);
+    case DiskCall::kStorageLookForLock:
+      return look_for_lock(request.root / request.path, request.content);
+    case DiskCall::kStorageExamineMount:
+      return {.status = kOk, .content = folder.mount_refusal()};
+    default:
+      std::optional<std::string> content = folder.read(request.path);
+      return content ? Result{.status = kOk, .content = std::move(*content)} : Result{kAbsent};
+  }
+}
+
+}  // namespace
+
+std::string serve_call(const DiskCall& call, std::string_view given) {
+  Result result;
+  try {
+    result = carry_out(Request(call, given));
+  } catch (const std::exception& error) {
+    result.error = error.what();
+  }
+  return bytes_of(StorageAnswer{static_cast<uint64_t>(result.status), result.number}) + result.content + result.error;
+}
+
+}  // namespace baton::storage

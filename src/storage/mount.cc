@@ -1,0 +1,102 @@
+// Reads the cluster's id, then the storage's, and then the mount's options.
+#include "storage/mount.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+namespace baton::storage {
+namespace {
+
+using Status = Result::Status;
+
+std::string id_in(const Result& file) {
+  return std::string(absl::StripAsciiWhitespace(file.content));
+}
+
+}  // namespace
+
+void Mount::set_recorded(const std::string& id) {
+  if (std::exchange(recorded_, id) != id) decide();
+}
+
+Time Mount::advance(Time now) {
+  if (looking_ || !in_doubt_) return kNever;
+  if (const Time due = retry_.due(now); now < due) return due;
+  looking_ = true;
+  in_doubt_ = false;
+  storage_.read(kClusterIdFile, lifetime_.guard([this](const Result& result) { on_cluster_id(result); }));
+  return kNever;
+}
+
+void Mount::on_cluster_id(const Result& result) {
+  if (result.status == Status::kFailed) return fail(result.error);
+  if (result.status == Status::kAbsent) {
+    return fail(fmt::format("--storage-dir has no file {}; mount it, or only if it is new, run `baton storage create`",
+                            kClusterIdFile));
+  }
+  if (!cluster_.is(id_in(result))) {
+    return fail(fmt::format("--storage-dir is not that of cluster '{}', by its file {}; correct the flag",
+                            cluster_.value, kClusterIdFile));
+  }
+  read_id();
+}
+
+void Mount::read_id() {
+  storage_.read(kStorageIdFile, lifetime_.guard([this](const Result& result) { on_id(result); }));
+}
+
+void Mount::on_id(const Result& result) {
+  if (result.status == Status::kFailed) return fail(result.error);
+  if (result.status == Status::kAbsent) {
+    // Of the hosts that race, one succeeds. All go by what they read afterwards.
+    const auto on_created = [this](const Result& created) {
+      if (created.status == Status::kOk) return read_id();
+      fail(created.error);
+    };
+    return storage_.create(kStorageIdFile, fmt::format("{:016x}\n", seed_ + ids_offered_++),
+                           lifetime_.guard(on_created));
+  }
+  if (!is_valid_name(id_in(result))) {
+    return fail(fmt::format("the file {} in --storage-dir is damaged; write the id that `baton host show` gives to it",
+                            kStorageIdFile));
+  }
+  storage_.examine_mount(lifetime_.guard([this, id = id_in(result)](const Result& mount) {
+    mount.status == Status::kFailed ? fail(mount.error) : on_found(id, mount.content);
+  }));
+}
+
+void Mount::on_found(const std::string& id, const std::string& refusal) {
+  looking_ = false;
+  found_.emplace().set_id(id);
+  found_->set_refusal(refusal);
+  decide();
+  if (is_usable() && refusal.empty()) {
+    retry_.reset();
+  } else {
+    in_doubt_ = true;
+    retry_.on_failure();
+  }
+  on_news_();
+}
+
+void Mount::decide() {
+  if (found_ && id_in_use_.empty() && is_allowed(found_->id())) id_in_use_ = found_->id();
+  const std::string& expected = id_in_use_.empty() ? recorded_ : id_in_use_;
+  storage_.expect(expected, is_usable() && refusal().empty(), lifetime_.guard([this] {
+    look_again();
+    on_news_();
+  }));
+  if (!found_) return;
+  error_ = is_allowed(found_->id()) || is_usable() ? "" : describe_wrong_storage(found_->id(), recorded_);
+}
+
+// A storage that is in use says for itself that it fails, to each call.
+void Mount::fail(std::string error) {
+  looking_ = false;
+  in_doubt_ = true;
+  retry_.on_failure();
+  if (!is_usable()) error_ = std::move(error);
+  on_news_();
+}
+
+}  // namespace baton::storage

@@ -1,0 +1,85 @@
+// A VM stays on its storage, and a host keeps its storage while its VMs need that.
+#include "tests/control/rig.h"
+
+namespace baton::control {
+namespace {
+
+using testing::HasSubstr;
+
+class StorageTest : public Rig {
+ protected:
+  void SetUp() override {
+    start_controllers(2);
+    for (const char* name : {"a", "b"}) add_host(name, {.backends = {"simulated", "qemu"}});
+    finds("a", "id: 'first'");
+    add_vm("db", "a");
+  }
+  void finds(const std::string& name, const std::string& storage) {
+    host(name).send(parse<cluster::HostMessage>("storage_found { " + storage + " }"));
+    wait(1s);
+  }
+  v1::HostStorage storage_of(const std::string& name) { return call(&Api::get_host, named(name))->storage(); }
+  void restart(const std::string& name) {
+    host(name).reports_storage = true;
+    host(name).restart();
+    wait(3s);
+  }
+};
+
+TEST_F(StorageTest, AFencedHostsVmWaitsForAHostThatIsKnownToHaveItsStorage) {
+  finds("b", "id: 'second'");
+  fence("a");
+  wait(3s);
+  EXPECT_THAT(call(&Api::get_vm, named("db"))->waiting_for(), HasSubstr("must stay on storage first"));
+  finds("b", "id: 'first'");
+  EXPECT_EQ(record("db").owner(), "b");
+}
+
+TEST_F(StorageTest, AHostThatHasRestartedIsNotTakenToHaveTheStorageThatItHad) {
+  finds("b", "id: 'first'");
+  restart("b");
+  fence("a");
+  wait(3s);
+  EXPECT_EQ(record("db").owner(), "a");
+  finds("b", "id: 'first'");
+  EXPECT_EQ(record("db").owner(), "b");
+}
+
+TEST_F(StorageTest, AnAgentThatDoesNotSayIsTakenToHaveTheSameOne) {
+  fence("a");
+  wait(3s);
+  EXPECT_EQ(record("db").owner(), "b");
+}
+
+TEST_F(StorageTest, AnAttemptIsWithdrawnFromAHostThatTurnsOutToHaveAnother) {
+  restart("b");
+  migrate("db");
+  ASSERT_TRUE(record("db").has_attempt());
+  finds("b", "id: 'second'");
+  EXPECT_FALSE(record("db").has_attempt());
+}
+
+TEST_F(StorageTest, AHostWhoseVmIsDownKeepsItsStorage) {
+  host("a").change("db", cluster::Change::STOPPED);
+  host("a").boots = false;
+  wait(1s);
+  finds("a", "id: 'second'");
+  EXPECT_EQ(storage_of("a").id(), "first");
+  EXPECT_THAT(storage_of("a").refusal(), HasSubstr("is storage second"));
+  finds("a", "id: 'first'");
+  EXPECT_EQ(storage_of("a").refusal(), "");
+}
+
+TEST_F(StorageTest, AHostWhoseMountIsRefusedKeepsItsVmsAndIsGivenNoOther) {
+  finds("a", "id: 'first' refusal: 'it is soft'");
+  finds("b", "id: 'first' refusal: 'it is soft'");
+  const auto created = call(&Api::create_vm, "name: 'new' spec { memory_bytes: 1048576 }");
+  EXPECT_THAT(std::string(created.status().message()), HasSubstr("it is soft"));
+  EXPECT_EQ(call(&Api::get_vm, named("db"))->state(), v1::Vm::RUNNING);
+  finds("b", "id: 'first'");
+  migrate("db");
+  EXPECT_EQ(record("db").attempt().destination(), "b");
+}
+
+}  // namespace
+}  // namespace baton::control
