@@ -8,6 +8,7 @@
 #include "cli/output/table.h"
 #include "storage/folder/folder.h"
 #include "storage/folder/mount_check.h"
+#include "storage/folder/shared_files.h"
 
 namespace baton::cli {
 namespace {
@@ -20,18 +21,23 @@ void require_folder(const std::string& folder) {
   }
 }
 
+void require_id(const std::string& id) {
+  if (is_valid_name(id)) return;
+  throw Error(Exit::kBadInput, fmt::format("'{}' is not an id: use up to 63 letters, digits, '-', '_' and '.'", id));
+}
+
 struct CreateArguments {
   std::string folder;
   ClusterId cluster;
+  std::string replaces;
 };
 
 void create(const Context& context, const CreateArguments& arguments) {
   const std::string& id = arguments.cluster.value;
-  if (!is_valid_name(id)) {
-    throw Error(Exit::kBadInput, fmt::format("'{}' is not an id: use up to 63 letters, digits, '-', '_' and '.'", id));
-  }
+  require_id(id);
+  if (!arguments.replaces.empty()) require_id(arguments.replaces);
   require_folder(arguments.folder);
-  storage::Folder(arguments.folder).assign_to(arguments.cluster);
+  storage::Folder(arguments.folder).assign_to(arguments.cluster, arguments.replaces);
   context.print({fmt::format("{} is the storage of cluster {}.\n", printable(arguments.folder), id),
                  nlohmann::ordered_json{{"folder", arguments.folder}, {"cluster_id", id}}.dump()});
 }
@@ -55,6 +61,7 @@ fs::path begin_check(const CheckArguments& arguments) {
 
 fs::path join_check(const CheckArguments& arguments) {
   fs::path folder = fs::path(arguments.folder) / (".check-" + arguments.code);
+  storage::forget_absent_names_beside(folder);
   if (is_valid_name(arguments.code) && fs::exists(folder)) return folder;
   throw Error(Exit::kNotFound, fmt::format("{} holds no check {}. If that check is still waiting on the other host, "
                                            "the two hosts do not share this folder",
@@ -64,6 +71,11 @@ fs::path join_check(const CheckArguments& arguments) {
 std::string verdict(const storage::MountFindings& found) {
   if (found.created_twice > 0) return "Not safe: both hosts can create one name, so a VM could run twice.";
   if (found.is_sound()) return "These two mounts do what Baton needs.";
+  if (!found.refusal.empty()) return "Not safe: " + printable(found.refusal) + ".";
+  if (found.hidden_locks > 0) {
+    return "Not safe: one host does not see the other's locks, so two QEMUs could write one disk. Mount the folder as "
+           "install.md says.";
+  }
   return "A mount answers from a cache, which can keep a VM from starting. Turn the caches off, as install.md says.";
 }
 
@@ -85,6 +97,7 @@ void check(Context& context, const CheckArguments& arguments) {
       {"Created twice", std::to_string(found->created_twice)},
       {"Wrongly said to be absent", std::to_string(found->stale_names)},
       {"Read with old contents", std::to_string(found->stale_contents)},
+      {"Locks not seen", std::to_string(found->hidden_locks)},
       {"Median time to create", to_string(found->median_create)},
   });
   const nlohmann::ordered_json json{{"ok", found->is_sound()},
@@ -92,6 +105,8 @@ void check(Context& context, const CheckArguments& arguments) {
                                     {"created_twice", found->created_twice},
                                     {"stale_names", found->stale_names},
                                     {"stale_contents", found->stale_contents},
+                                    {"hidden_locks", found->hidden_locks},
+                                    {"refusal", found->refusal},
                                     {"median_create_us", found->median_create / 1us}};
   context.print({text + verdict(*found) + "\n", json.dump()});
   if (!found->is_sound()) context.exit = Exit::kFailed;
@@ -114,6 +129,9 @@ void add_storage_commands(CLI::App& app, Context& context) {
   add_folder(creator, to_create.folder);
   creator.add_option("--cluster-id", to_create.cluster.value, "As the controllers have it")
       ->required()
+      ->type_name("ID");
+  add_text(creator, "--replaces", &to_create.replaces,
+           "The id of a storage that is lost for good, as `host show` gives it")
       ->type_name("ID");
 
   CLI::App& checker =

@@ -7,6 +7,7 @@
 #include <sys/xattr.h>
 
 #include "base/system_error.h"
+#include "storage/folder/shared_files.h"
 
 namespace baton::qemu {
 namespace {
@@ -107,7 +108,10 @@ std::set<fs::path> ImageUsers::names_of(const ImageFile& image) const {
 }
 
 std::string ImageUsers::conflict_over(const ImageFile& image) const {
+  // This host may have looked before, and found no record.
+  storage::forget_absent_names_beside(index_of(image));
   for (const fs::path& name : names_of(image)) {
+    storage::forget_absent_names_beside(name);
     const std::string link = name.string() + kOwner;
     if (const std::string owner = target_of(link); !owner.empty() && owner != vm_.value) {
       return fmt::format("image {} belongs to VM {}; use a copy or, if that VM is deleted, remove {}", image.name,
@@ -115,6 +119,7 @@ std::string ImageUsers::conflict_over(const ImageFile& image) const {
     }
     const fs::path readers = name.string() + kReaders;
     if (!image.is_written() || !fs::is_directory(readers)) continue;
+    storage::forget_absent_names_beside(readers / vm_.value);
     for (const fs::directory_entry& reader : fs::directory_iterator(readers)) {
       if (reader.path().filename() == vm_.value) continue;
       return fmt::format(

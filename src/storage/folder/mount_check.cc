@@ -14,6 +14,7 @@
 
 #include "base/system_error.h"
 #include "storage/folder/folder.h"
+#include "storage/folder/shared_files.h"
 
 namespace baton::storage {
 namespace {
@@ -33,13 +34,18 @@ class Racer {
         other_(static_cast<char>(side == CheckSide::kFirst ? CheckSide::kSecond : CheckSide::kFirst)) {}
 
   std::optional<MountFindings> run() {
+    mount_.create(file(me_, "locked"), "");
+    mount_.lock(file(me_, "locked"));
     const std::optional<std::string> identity = exchange("mount", mount_.identity());
     if (!identity) return std::nullopt;
     findings_.is_one_mount = identity == mount_.identity();
     if (!findings_.is_one_mount) {
+      findings_.hidden_locks = mount_.is_locked(file(other_, "locked")) ? 0 : 1;
+      findings_.refusal = mount_.refusal();
       race();
       const auto report =
-          exchange("report", fmt::format("{} {} {}", findings_.stale_names, findings_.stale_contents, winners_));
+          exchange("report", fmt::format("{} {} {} {} {}", findings_.stale_names, findings_.stale_contents,
+                                         findings_.hidden_locks, winners_, findings_.refusal));
       if (!report) return std::nullopt;
       add(*report);
       // A race that was cut short may have missed a fault.
@@ -51,7 +57,7 @@ class Racer {
 
  private:
   static std::string file(char side, std::string_view what) { return fmt::format("{}-{}", side, what); }
-  static std::string mark(char side, size_t number) { return file(side, std::to_string(number)); }
+  static std::string mark(char side, size_t number) { return fmt::format("{}/{}", file(side, "marks"), number); }
   size_t wins(char side) const { return std::ranges::count(winners_, side); }
 
   void race() {
@@ -118,8 +124,12 @@ class Racer {
   void add(const std::string& report) {
     size_t stale_names = 0;
     size_t stale_contents = 0;
+    size_t hidden_locks = 0;
     std::string winners;
-    if (!(std::istringstream(report) >> stale_names >> stale_contents >> winners)) ++findings_.stale_contents;
+    std::istringstream words(report);
+    if (!(words >> stale_names >> stale_contents >> hidden_locks >> winners)) ++findings_.stale_contents;
+    if (findings_.refusal.empty()) std::getline(words >> std::ws, findings_.refusal);
+    findings_.hidden_locks += hidden_locks;
     findings_.stale_names += stale_names;
     findings_.stale_contents += stale_contents;
     findings_.races = std::min(winners.size(), winners_.size());
@@ -128,6 +138,7 @@ class Racer {
 
   // The first host removes the files once the second needs them no more, which may be before this call has returned.
   void take_leave() try {
+    mount_.unlock();
     if (me_ == static_cast<char>(CheckSide::kFirst)) {
       await(file(other_, "done"));
     } else {
@@ -192,9 +203,26 @@ class RealMount final : public CheckedMount {
     }
   }
 
+  void lock(const std::string& name) override {
+    locked_ = open(name);
+    if (!lock_as_qemu_does(locked_)) throw_system_error("cannot lock " + (path_ / name).string());
+  }
+  // NFS renames a file that is removed while it is open.
+  void unlock() override { locked_ = {}; }
+  bool is_locked(const std::string& name) override {
+    forget_absent_names_beside(path_ / name);
+    return is_locked_by_a_writer(open(name)).value_or(false);
+  }
+  std::string refusal() const override { return folder_.mount_refusal(); }
+
  private:
+  Descriptor open(const std::string& name) const {
+    return Descriptor{::open((path_ / name).c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC)};
+  }
+
   const fs::path path_;
   const Folder folder_;
+  Descriptor locked_;
   bool has_appended_ = false;
 };
 
@@ -207,6 +235,7 @@ std::optional<MountFindings> check_mount(CheckedMount& mount, CheckSide side, Du
 std::optional<MountFindings> check_mount(const fs::path& folder, CheckSide side, Duration patience) {
   RealMount mount(folder);
   const std::optional<MountFindings> findings = check_mount(mount, side, patience);
+  mount.unlock();
   // The other host may still be removing a temporary file of its own.
   std::error_code error;
   for (int tries = 0; side == CheckSide::kFirst && tries < 3; ++tries) fs::remove_all(folder, error);

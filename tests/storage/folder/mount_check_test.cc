@@ -6,16 +6,26 @@
 #include <future>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 namespace baton::storage {
 namespace {
 
-enum class Flaw { kNone, kReplacesSomeFiles, kCachesAbsence, kCachesContents };
+enum class Flaw {
+  kNone,
+  kReplacesSomeFiles,
+  kCachesAbsence,
+  kCachesAbsenceUntilItWrites,
+  kCachesContents,
+  kKeepsItsLocks,
+  kIsRefused
+};
 
 struct Server {
   std::mutex mutex;
   std::map<std::string, std::string> files;
+  std::set<std::string> locked;
 };
 
 // A cached answer is used a few more times, and then expires.
@@ -33,11 +43,15 @@ class FakeMount : public CheckedMount {
     const auto file = server_.files.find(name);
     auto answer = file == server_.files.end() ? std::nullopt : std::optional(file->second);
     if (flaw_ == (answer ? Flaw::kCachesContents : Flaw::kCachesAbsence)) cache_[name] = answer;
+    if (flaw_ == Flaw::kCachesAbsenceUntilItWrites && !answer) cache_[name] = answer;
     return answer;
   }
 
   bool create(const std::string& name, const std::string& bytes) override {
     std::this_thread::sleep_for(200us);
+    // As NFS does.
+    const auto is_beside = [&](const auto& entry) { return folder_of(entry.first) == folder_of(name); };
+    if (flaw_ == Flaw::kCachesAbsenceUntilItWrites) std::erase_if(cache_, is_beside);
     const std::scoped_lock lock(server_.mutex);
     if (flaw_ == Flaw::kReplacesSomeFiles && server_.files.contains(name) && ++hits_[""] % 5 == 0)
       server_.files.erase(name);
@@ -49,7 +63,20 @@ class FakeMount : public CheckedMount {
     server_.files[name] += '+';
   }
 
+  void lock(const std::string& name) override {
+    const std::scoped_lock lock(server_.mutex);
+    if (flaw_ != Flaw::kKeepsItsLocks) server_.locked.insert(name);
+  }
+  void unlock() override {}
+  bool is_locked(const std::string& name) override {
+    const std::scoped_lock lock(server_.mutex);
+    return server_.locked.contains(name);
+  }
+  std::string refusal() const override { return flaw_ == Flaw::kIsRefused ? "it is soft" : ""; }
+
  private:
+  static std::filesystem::path folder_of(const std::filesystem::path& name) { return name.parent_path(); }
+
   Server& server_;
   const std::string identity_;
   const Flaw flaw_;
@@ -110,6 +137,22 @@ TEST(MountCheck, FindsANameThatIsCreatedTwice) {
 
 TEST(MountCheck, FindsACacheOfAbsentNames) {
   EXPECT_GT(check(Flaw::kCachesAbsence).stale_names, 0u);
+}
+
+TEST(MountCheck, FindsACacheOfAbsentNamesThatAHostsOwnWritesRefresh) {
+  EXPECT_GT(check(Flaw::kCachesAbsenceUntilItWrites).stale_names, 0u);
+}
+
+TEST(MountCheck, FindsALockThatTheOtherHostCannotSee) {
+  const MountFindings found = check(Flaw::kKeepsItsLocks);
+  EXPECT_EQ(found.hidden_locks, 1u);
+  EXPECT_FALSE(found.is_sound());
+}
+
+TEST(MountCheck, FailsAMountThatTheOtherHostsAgentWouldRefuse) {
+  const MountFindings found = check(Flaw::kIsRefused);
+  EXPECT_EQ(found.refusal, "it is soft");
+  EXPECT_FALSE(found.is_sound());
 }
 
 TEST(MountCheck, FindsACacheOfContents) {

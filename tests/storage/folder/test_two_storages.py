@@ -1,0 +1,98 @@
+"""A cluster whose hosts have two shared folders, on purpose or by mistake."""
+
+import shutil
+
+import pytest
+from support.cluster import SMALL, baton, eventually
+
+
+def storage_of(cluster, host):
+    def look():
+        storage = cluster.json("host", "show", host).get("storage", {})
+        return not storage.get("unconfirmed") and storage.get("id")
+
+    return eventually(look, f"{host} to say which storage it has")
+
+
+def create_storage(cluster, folder, *flags, **options):
+    folder.mkdir(exist_ok=True)
+    cluster_id = cluster.flag("controller-0", "--cluster-id")
+    return baton("storage", "create", folder, "--cluster-id", cluster_id, *flags, **options)
+
+
+@pytest.fixture
+def second(cluster, tmp_path):
+    """The VM db runs on host-0, which has the first."""
+    cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
+    cluster.run("vm", "write", "db", 1, 111)
+    create_storage(cluster, tmp_path / "second")
+    return tmp_path / "second"
+
+
+def mount(cluster, host, folder):
+    cluster.set_flag(host, "--storage-dir", str(folder))
+    cluster.restart(host)
+
+
+def test_each_storage_is_a_pool(cluster, second):
+    mount(cluster, "host-2", second)
+    first = storage_of(cluster, "host-0")
+    assert first == storage_of(cluster, "host-1") == cluster.json("vm", "show", "db")["storage"]
+    assert storage_of(cluster, "host-2") == (second / "storage-id").read_text().strip() != first
+    cluster.run("vm", "create", "other", "--on", "host-2", *SMALL)
+
+    refused = cluster.run("migrate", "db", "--to", "host-2", status=None)
+    assert refused.returncode != 0 and f"must stay on storage {first}" in refused.stdout + refused.stderr
+    cluster.run("drain", "host-0")
+    assert cluster.listing() == {"db": ("RUNNING", "host-1"), "other": ("RUNNING", "host-2")}
+
+    cluster.crash("host-1")
+    cluster.fence("host-1")
+    eventually(lambda: "another storage" in cluster.json("vm", "show", "db")["waiting_for"], "the reason")
+    cluster.run("host", "undrain", "host-0")
+    eventually(lambda: cluster.listing()["db"] == ("RUNNING", "host-0"), "db to restart on its own storage")
+    assert cluster.read("db", 1) == 111
+    assert not (second / "vms/db").exists()
+
+
+def test_a_host_that_boots_with_the_wrong_storage_starts_nothing_on_it(cluster, second):
+    first = storage_of(cluster, "host-0")
+    cluster.crash("host-0")
+    cluster.set_flag("host-0", "--storage-dir", str(second))
+    cluster.start_only("host-0")
+    words = f"this host's VMs are on storage {first}"
+    eventually(lambda: words in cluster.json("vm", "show", "db")["waiting_for"], "the VM's reason")
+    eventually(lambda: words in cluster.run("host", "show", "host-0").stdout, "the host's reason")
+    assert not (second / "vms").exists() and not (second / "hosts").exists()
+
+    mount(cluster, "host-0", cluster.dir / "storage")
+    cluster.await_state("vm", "db", "RUNNING")
+    assert cluster.read("db", 1) == 111
+
+
+def test_no_vm_is_paused_for_a_host_that_has_a_copy_of_its_storage(cluster, second, tmp_path):
+    eventually(lambda: len(list(cluster.dir.glob("storage/hosts/*/1"))) == 3, "every host")
+    shutil.copytree(cluster.dir / "storage", tmp_path / "copy", ignore=shutil.ignore_patterns(".draft-*"))
+    mount(cluster, "host-2", tmp_path / "copy")
+    name = cluster.json("migrate", "db", "--to", "host-2", "--no-wait")["name"]
+    eventually(lambda: "does not see the claim" in cluster.run("host", "show", "host-2").stdout, "the reason")
+    cluster.run("migration", "cancel", name, status=None)
+    assert int(cluster.await_state("migration", name, "FAILED", "COMPLETED")["tally"]["pause_us"]) == 0
+    cluster.run("vm", "write", "db", 2, 222)
+    assert cluster.host_of("db") == "host-0"
+
+
+@pytest.mark.parametrize("named", [True, False], ids=["under its id", "under a new one"])
+def test_a_lost_storage_is_replaced_under_running_agents(cluster, second, named):
+    first = storage_of(cluster, "host-0")
+    cluster.run("migrate", "db", "--to", "host-1")
+    storage = cluster.dir / "storage"
+    storage.rename(cluster.dir / "lost")
+    create_storage(cluster, storage, *(("--replaces", first) if named else ()))
+    cluster.restart("host-1")
+    cluster.run("vm", "write", "db", 2, 222)
+    eventually(lambda: len({storage_of(cluster, f"host-{n}") for n in range(3)}) == 1, "all to have the new one")
+    assert (storage_of(cluster, "host-2") == first) == named
+    cluster.run("migrate", "db", "--to", "host-2")
+    assert (cluster.read("db", 1), cluster.read("db", 2)) == (111, 222)
+    assert "is already storage" in create_storage(cluster, storage, "--replaces", "other", status=1).stderr
