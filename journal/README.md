@@ -14,6 +14,9 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
   [what-opens-a-disk](what-opens-a-disk.md): every such place, and why its evidence cannot be stale
 - [retiring-old-programs](retiring-old-programs.md): how programs from before 0.3.0 are told and refused, and which known issues went with them
 - [what-a-guest-needs-of-its-network](what-a-guest-needs-of-its-network.md): MTUs and offloads as levels that placement compares, and taps that stay on their bridge
+- [which-storage](which-storage.md): an id for each storage, and when a host may change it
+- [trusting-a-mount](trusting-a-mount.md): which mounts are refused, which are made safe, and a dead host's locks
+- [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, and one timing for each host
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
 - [what-was-taken-from-the-refused-work](what-was-taken-from-the-refused-work.md): fixes without the features that they came with
 

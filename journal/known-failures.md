@@ -36,6 +36,9 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | Hosts that keep attaching hide a dead one | Open; bounded at three minutes; no fix built | [Crowds](bugs/attaching-hosts-hide-a-dead-one.md) |
 | A rollout at 40,000 hosts saturates the planner | Speed; not worked on | [rollouts](rollouts.md) |
 | Cordons by rack or label starve placements | Open; a fix was undone | [The attempt](bugs/rack-cordons-starve-placements.md) |
+| A second storage leaves a VM paused | Fixed | [An id for each](which-storage.md) |
+| NFS hides locks or claims, and keeps a dead host's locks | Fixed; NFSv3 is refused | [Trusting a mount](trusting-a-mount.md) |
+| Slow or busy storage overruns a pause, or prevents one | Fixed | [The storage in a pause](storage-in-a-pause.md) |
 | Hung storage calls need the agent restarted | Fixed | [A limit on each](bugs/hung-call-outlives-its-mount.md) |
 | `--exec` waits in silence; a lost lease holds its host | Fixed | [Workers](bugs/worker-waits-in-silence-for-an-unreachable-host.md) |
 | Tenants who cut their demand hold a drain back | Fixed; open behind others' queue | [Tenants](bugs/tenants-who-cut-their-demand-hold-a-host-back.md) |

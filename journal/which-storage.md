@@ -1,0 +1,34 @@
+# Which storage a host has
+
+**The problem.** A host whose `--storage-dir` was a second folder with the same cluster id was accepted. A VM that moved there had two histories
+of claims, and its move back left it paused (`second-storage-folder-leaves-a-vm-paused`, found by an independent test of large fleets).
+
+## The id
+
+The first agent that finds no file `storage-id` creates one, by the same exclusive create as a claim, and every agent goes by what it reads afterwards.
+So a new storage and one of 0.3.0 get their ids in one way, racing hosts agree, and older agents, which ignore the file, need not stop. Each call
+checks that file in place of `cluster-id`, so it costs no request. None of the options below was measured; they differ in what they allow.
+
+| Where the controller learns it | Verdict |
+| --- | --- |
+| In the Hello | No. An agent must attach while its mount hangs, and cannot name a storage before it knows its cluster |
+| In a message of its own, kept in the host's record | Chosen. It costs one more write of that record for each run |
+
+Between a run's registration and that message the record says `unconfirmed`, and the host is given no VM to restart. Without that, a VM that was waiting for room
+went to a new host in the very moment that it registered. A live migration may go there, since it proves the storage by itself.
+
+| Where a VM's storage is kept | Verdict |
+| --- | --- |
+| In its own record | No. An upgrade would rewrite every VM's record, and a replaced storage every one again |
+| It is whatever its owner has mounted, like a pool's label | No. A host that boots with the wrong mount would start its guests there, perhaps from images of the same name |
+| It is its owner's, which never changes while that has VMs | The first design. `replaced-storage-strands-a-running-vm` rules it out: a running simulated VM must go on once a lost storage is replaced |
+| The same, but running simulated VMs do not hold it | Chosen. They have nothing there that they do not write anew |
+
+A host at rest makes no request, so after a replacement it would keep the old id for ever, and be given no VM that could make it look. A controller
+therefore has its hosts look again whenever it sees an id for the first time. An agent whose storage has changed starts again, which is simpler than making every claimant forget.
+
+## What an id cannot tell
+
+A copy of the folder has the same id, and an agent of 0.3.0 reports none. For a live migration one rule covers both, and any mount that hides new names too:
+**the destination gives no turn until it has read the claim that names it.** It used to read that after the grant, so the read is only moved out of the pause.
+A restart after a fence has no such proof, so a copy, or a second storage beside an agent of 0.3.0, can still be taken for the original. The manual says so.
