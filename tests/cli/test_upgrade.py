@@ -47,6 +47,9 @@ def test_no_vm_restarts_or_loses_a_write():
             cluster.run(*flags, "migrate", vm, "--to", to, "--pause-budget", "5s")
             epochs[vm] += 1
 
+        def storage_of(host):
+            return cluster.json("host", "show", host).get("storage", {}).get("id", "")
+
         try:
             upgrade_store(cluster)
             upgrade(cluster, "controller-0", until="serving")
@@ -62,6 +65,7 @@ def test_no_vm_restarts_or_loses_a_write():
                 move("db-0", to)
             upgrade_host(cluster, "host-1")
             upgrade_host(cluster, "host-2")
+            eventually(lambda: {storage_of(host) for host in HOSTS} == {storage_of("host-0")} != {""}, "one id")
             for vm, to in zip(VMS, HOSTS[1:] + HOSTS[:1]):
                 move(vm, to)
         finally:

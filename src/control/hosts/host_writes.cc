@@ -113,7 +113,9 @@ void HostWrites::register_run(const cluster::Hello& hello, const Host* former, s
   cluster::HostRecord record = host ? host->record : cluster::HostRecord{};
   *record.mutable_spec() = hello.spec();
   apply_label_changes(record);
-  if (hello.reports_storage()) record.mutable_storage()->set_unconfirmed(true);
+  // An agent of 0.3.0 would never confirm it.
+  if (hello.reports_storage() || record.has_storage())
+    record.mutable_storage()->set_unconfirmed(hello.reports_storage());
   record.clear_machine();
   if (hello.has_machine()) *record.mutable_machine() = hello.machine();
   // A machine that joins may hold VMs which began under records that have been lost.
