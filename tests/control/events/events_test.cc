@@ -63,6 +63,18 @@ TEST_F(EventsTest, OnlyANewProcessIsARestart) {
   EXPECT_EQ(restarts(), 2);
 }
 
+TEST_F(EventsTest, EachHaltOfAGuestIsRecordedOnceAndSoIsItsEnd) {
+  for (const char* cause : {"NONE", "STORAGE_FULL", "STORAGE_FULL", "NONE", "NONE", "STORAGE_FULL", "PANICKED"}) {
+    report_progress("vm", "", fmt::format("halt {{ cause: {} }}", cause));
+    wait(3s);
+  }
+  using Event = v1::FleetEvent;
+  const auto listed = call(&Api::list_events, "filter { kinds: [VM_PAUSED, VM_HALTED, VM_RESUMED] }");
+  std::vector<Event::Kind> kinds;
+  for (const Event& event : listed->events()) kinds.push_back(event.kind());
+  EXPECT_THAT(kinds, testing::ElementsAre(Event::VM_PAUSED, Event::VM_RESUMED, Event::VM_PAUSED, Event::VM_HALTED));
+}
+
 TEST_F(EventsTest, AReadFromTheBeginningIsRefusedOnlyIfEventsAreErasedAheadOfIt) {
   const auto all = call(&Api::list_events, "").value().events();
   ASSERT_GE(all.size(), 3);
