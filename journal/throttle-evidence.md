@@ -21,7 +21,9 @@ Each kind of fault had been met with a detector of its own, and three were still
 - A throttle stayed on through a fault once it had cost more than was left. But to begin again costs only what a pause cannot take, here 230 ms and not 370.
 - It came back as soon as the path had caught up, while packets were still being lost. With little left, it now waits for a whole round at the old rate.
 
-The dark link at 200 ms leaves about 40 ms to spare, and that script failed again at a load of 200. So it stays among the open ones.
+The dark link at 200 ms leaves about 40 ms to spare, and that script failed again at a load of 200. At a load of about 100, the frozen source failed 2 runs of 8 and the lossy moment 1 of 7.
+So all three stay among the open ones. That lossy run ended as `stalled`, which was not traced. The likely cause is that its last failed round had only 14 MiB/s of the link's 24, so a lossy path still had half of that.
+Left to try: compare with the best round, and not the last.
 
 **Turned down.** Not to count wasted time would move every such guest, and break the promise that one migration costs it at most a second. So a fault late in a throttle still fails that migration.
 A drain then starts another, which may cost the guest its second again.

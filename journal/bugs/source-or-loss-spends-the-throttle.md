@@ -8,4 +8,4 @@ Found by an independent test of [the fix for a dark link](dark-link-spends-the-t
 
 **Fix.** [One rule for every fault](../throttle-evidence.md).
 
-**Tests.** `paused-source-spends-the-throttle` and `lossy-moment-spends-the-throttle`, which rest on real time, and `Throttle.*` in the simulator.
+**Tests.** `paused-source-spends-the-throttle` and `lossy-moment-spends-the-throttle`, which rest on real time and still fail now and then on a busy machine, and `Throttle.*` in the simulator.
