@@ -106,17 +106,6 @@ void Agent::sync_position() {
       });
 }
 
-void Agent::mark_journal(const VmName& name, const journal::Appended& appended) {
-  const auto vm = vms_.find(name);
-  if (vm == vms_.end() || !appended.owner() || appended.may_have_shrunk()) return;
-  const cluster::VmRecord& record = vm->second.custody.record();
-  if (record.epoch() != appended.epoch()) return;
-  journal_marks_.set(storage::mark_file(name, record), appended.length());
-  if (std::exchange(vm->second.marked_lineage, record.lineage()) == record.lineage()) return;
-  for (const uint64_t earlier : record.backed_up().lineages())
-    journal_marks_.set(storage::superseded_file(name, earlier), appended.length());
-}
-
 void Agent::start_again() {
   superseded_ = true;
   session_.hang_up();

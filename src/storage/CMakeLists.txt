@@ -1,5 +1,5 @@
 baton_library(baton_claims
-  SOURCES claim_timer.cc claimant.cc journal_marks.cc memory_storage.cc registry.cc
+  SOURCES claim_timer.cc claimant.cc journal_mark.cc memory_storage.cc registry.cc
   USES baton_base baton_messages absl::strings fmt::fmt)
 
 add_subdirectory(folder)

@@ -30,16 +30,6 @@ inline std::string end_file(const VmName& vm, const claims::Holder& holder) {
   return fmt::format("{}/ended-{}-{}", claims_folder(vm), holder.host(), holder.token());
 }
 
-// A claims::JournalMark. An operator who accepts an old journal gives the record a new lineage, and so a new mark.
-inline std::string mark_file(const VmName& vm, const cluster::VmRecord& record) {
-  return fmt::format("{}/journal-{}-{}", claims_folder(vm), record.lineage(), record.journal());
-}
-
-// A claims::JournalMark too. A later lineage of the VM has confirmed a write, which every journal of this one lacks.
-inline std::string superseded_file(const VmName& vm, uint64_t lineage) {
-  return fmt::format("{}/journal-{}-superseded", claims_folder(vm), lineage);
-}
-
 inline std::string numbered(const std::string& folder, uint64_t number) {
   return fmt::format("{}/{}", folder, number);
 }

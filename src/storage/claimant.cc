@@ -61,7 +61,7 @@ void Claimant::on_process(Holder process) {
 }
 
 void Claimant::on_journal(const cluster::VmRecord& record, uint64_t length) {
-  marks_to_check_ = {{mark_file(vm_, record), length}, {superseded_file(vm_, record.lineage()), 0}};
+  journal_to_check_ = {{vm_, record}, length};
 }
 
 void Claimant::record_end(const claims::End& end) {
@@ -75,7 +75,7 @@ void Claimant::record_end(const claims::End& end) {
     exited_.push_back({*process_, end});
   }
   process_.reset();
-  marks_to_check_.clear();
+  journal_to_check_.reset();
   announced_ = false;
   start_over();
 }
@@ -329,15 +329,14 @@ void Claimant::read_end(const Holder& holder) {
   registry_.storage().read(end_file(vm_, holder), then(on_end));
 }
 
-void Claimant::read_mark() {
+void Claimant::check_journal() {
   const auto on_mark = [this, asked = question_](const Result& result) {
     if (asked != question_) return;
     if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
-    claims::JournalMark mark;
-    stale_ = from_text(result.content, mark) && mark.length() > marks_to_check_.back().length;
-    if (!stale_) marks_to_check_.pop_back();
+    stale_ = result.number > journal_to_check_->length;
+    if (!stale_) journal_to_check_.reset();
   };
-  registry_.storage().read(marks_to_check_.back().mark_file, then(on_mark));
+  mark_for_start(registry_.storage(), journal_to_check_->files, journal_to_check_->length, then(on_mark));
 }
 
 const Holder* Claimant::unproven(bool named) const {
@@ -394,7 +393,7 @@ void Claimant::try_to_claim() {
   }
   if (const Holder* holder = unproven(named)) return prove_ended(*holder);
   if (resumes() && !may_resume()) return;
-  if (!marks_to_check_.empty()) return read_mark();
+  if (journal_to_check_) return check_journal();
 
   registry_.sign(*process_);
   *unconfirmed_.emplace().add_holders() = *process_;

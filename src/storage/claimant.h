@@ -14,6 +14,7 @@
 // the shared one then says on which side the guest goes on, whoever dies. tests/spin/real_guest.pml checks that.
 #pragma once
 
+#include "storage/journal_mark.h"
 #include "storage/registry.h"
 
 namespace baton::storage {
@@ -43,7 +44,7 @@ class Claimant {
 
   // The host has a process of the VM, or is about to. `process` has the fields that the process remembers.
   void on_process(claims::Holder process);
-  // That process is to start from the record's journal, which holds so many inputs. See journal_marks.h.
+  // That process is to start from the record's journal, which holds so many inputs. See journal_mark.h.
   void on_journal(const cluster::VmRecord& record, uint64_t length);
   // The process will never run the VM again, though it may have yet to exit.
   void record_end(const claims::End& end);
@@ -100,7 +101,7 @@ class Claimant {
   };
 
   struct Journal {
-    std::string mark_file;
+    MarkFiles files;
     uint64_t length = 0;
   };
 
@@ -129,7 +130,7 @@ class Claimant {
   void inquire();
   void read_earlier(uint64_t number);
   void read_end(const claims::Holder& holder);
-  void read_mark();
+  void check_journal();
   void try_to_claim();
   const claims::Holder* unproven(bool named) const;
   bool may_resume();
@@ -150,7 +151,7 @@ class Claimant {
   // A source has been told to name the process, and its claim may yet appear.
   bool announced_ = false;
   bool stale_ = false;
-  std::vector<Journal> marks_to_check_;
+  std::optional<Journal> journal_to_check_;
   bool checking_ = false;
   // The process may be named by an earlier run's token; and one that was has ended, which the registry has to say.
   bool adopted_;

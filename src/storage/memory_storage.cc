@@ -12,10 +12,12 @@ void MemoryStorage::create(std::string path, std::string content, Done done) {
   schedule(std::move(operation), std::move(done));
 }
 
-void MemoryStorage::overwrite(std::string path, std::string content, Done done) {
-  auto operation = [&files = files_, path = std::move(path), content = std::move(content)] {
-    files[path] = content;
-    return Result{.status = Status::kOk};
+void MemoryStorage::extend(std::string path, uint64_t size, Done done) {
+  auto operation = [&files = files_, path = std::move(path), size] {
+    if (size == 0 && !files.contains(path)) return Result{.status = Status::kOk};
+    std::string& file = files[path];
+    if (file.size() < size) file.resize(size);
+    return Result{.status = Status::kOk, .number = file.size()};
   };
   schedule(std::move(operation), std::move(done));
 }

@@ -15,7 +15,7 @@ class MemoryStorage : public Storage {
   explicit MemoryStorage(Files& files) : files_(files) {}
 
   void create(std::string path, std::string content, Done done) override;
-  void overwrite(std::string path, std::string content, Done done) override;
+  void extend(std::string path, uint64_t size, Done done) override;
   void read(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
 

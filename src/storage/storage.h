@@ -23,7 +23,7 @@ struct Result {
   };
 
   Status status = Status::kFailed;
-  // Of the file that `read_newest` found.
+  // Of the file that `read_newest` found; or the size that `extend` has made durable.
   uint64_t number = 0;
   std::string content{};
   // With kFailed: what failed, on which path, for an operator.
@@ -40,8 +40,8 @@ class Storage {
   // Of all who create one path, at most one succeeds. Nobody sees the file until it is whole, and kOk means that it is
   // durable. Missing folders are created.
   virtual void create(std::string path, std::string content, Done done) = 0;
-  // For a file that changes, and always has the same size. It is not synced.
-  virtual void overwrite(std::string path, std::string content, Done done) = 0;
+  // Makes the file at least `size` bytes long, and that durable. No call ever shortens it, however late it lands.
+  virtual void extend(std::string path, uint64_t size, Done done) = 0;
   virtual void read(std::string path, Done done) = 0;
   // For an operator's file, such as an image, which may be large or behind a link. The answer need have no content.
   virtual void look_for(std::string path, Done done) { read(std::move(path), std::move(done)); }

@@ -1,8 +1,5 @@
 // What a host does, and tells the store, while the shared storage hangs or another host holds the claim.
-#include <gtest/gtest-spi.h>
-
 #include "migration/ownership/record.h"
-#include "storage/journal_marks.h"
 #include "tests/migration/script.h"
 
 namespace baton::migration {
@@ -68,54 +65,18 @@ TEST(ClaimedHandover, ARestartWaitsUntilTheEndOfTheProcessCanBeWritten) {
 }
 
 TEST(ClaimedHandover, NoVmStartsFromAJournalThatIsShorterThanItsMark) {
-  for (const uint64_t confirmed : {0, 1}) {
+  const auto start_beside = [](const std::string& file, const std::string& content) {
     Script host{"a"};
-    storage::JournalMarks marks{host.storage().registry().storage()};
-    marks.set("vms/vm/journal-0-0", confirmed);
+    host.files()["vms/vm/journal-" + file] = content;
     EXPECT_THAT(host.record_is("owner: 'a' epoch: 5"), ElementsAre("store RECOVER"));
-    EXPECT_EQ(host.recovered(5).at(0), confirmed == 0 ? "launch" : "store START_FAILED");
-  }
-}
-
-TEST(ClaimedHandover, AJournalsLatestMarkIsWrittenOnceTheStorageReturns) {
-  Script host{"a"};
-  storage::JournalMarks marks{host.storage().registry().storage()};
-  host.storage().failing = true;
-  marks.set("mark", 1);
-  marks.set("mark", 2);
-  host.wait(1s);
-  host.storage().failing = false;
-  marks.write_next();
-  host.wait(1s);
-  EXPECT_THAT(host.files()["mark"], HasSubstr("length: 2"));
-}
-
-// The VM has moved on while its last host's mount failed.
-class LateMark : public testing::Test {
- protected:
-  void SetUp() override {
-    host.storage().failing = true;
-    marks.set("mark", 1);
-    host.wait(1s);
-    host.files()["mark"] = "length: 2";
-    host.storage().failing = false;
-  }
-
-  Script host{"a"};
-  storage::JournalMarks marks{host.storage().registry().storage()};
-};
-
-TEST_F(LateMark, ThatIsTriedAgainLeavesAHigherOneStanding) {
-  marks.set("other", 3);
-  host.wait(1s);
-  EXPECT_EQ(host.files()["mark"], "length: 2");
-  EXPECT_THAT(host.files()["other"], HasSubstr("length: 3"));
-}
-
-// Expected to fail: the bug is open (journal/bugs/late-mark-replaces-a-higher-one.md).
-TEST_F(LateMark, ThatWasAlreadyOnItsWayLeavesAHigherOneStanding) {
-  host.storage().land_failed_calls();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(host.files()["mark"], "length: 2"), "length: 1");
+    return host.recovered(5).at(0);
+  };
+  EXPECT_EQ(start_beside("0-0-confirmed", ""), "launch");
+  EXPECT_EQ(start_beside("0-0-confirmed", "\n"), "store START_FAILED");
+  EXPECT_EQ(start_beside("0-superseded", ""), "store START_FAILED");
+  // As 0.3.0 wrote them.
+  EXPECT_EQ(start_beside("0-0", "length: 0   "), "launch");
+  EXPECT_EQ(start_beside("0-0", "length: 1   "), "store START_FAILED");
 }
 
 TEST(ClaimedHandover, AnAdoptedVmWithNoClaimGetsOneBeforeItConfirmsAWrite) {

@@ -48,13 +48,18 @@ Transcript Script::record_is(const std::string& fields) {
   return advance();
 }
 
-Transcript Script::recovered(uint64_t epoch) {
-  auto reply = parse<cluster::ChangeReply>("change { kind: RECOVER } view { record { owner: 'a' } }");
+Transcript Script::recovered(uint64_t epoch, const std::string& more) {
+  auto reply = parse<cluster::ChangeReply>("change { kind: RECOVER } view { record { owner: 'a' } } " + more);
   reply.mutable_change()->set_epoch(epoch);
   reply.mutable_view()->set_revision(++revision_);
   reply.mutable_view()->mutable_record()->set_epoch(epoch + 1);
   reply.mutable_view()->mutable_record()->set_epoch_run(facts_.run.value);
   custody_.on_reply(now_, reply);
+  return advance();
+}
+
+Transcript Script::appended(const std::string& fields) {
+  custody_.on_appended(parse<journal::Appended>(fields), actions_);
   return advance();
 }
 

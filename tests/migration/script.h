@@ -23,7 +23,9 @@ class Script {
   // The record with no attempt open.
   Transcript record_is(const std::string& fields);
   // The store grants the RECOVER of that epoch to host "a".
-  Transcript recovered(uint64_t epoch);
+  Transcript recovered(uint64_t epoch, const std::string& more = "");
+  // The store answers an append.
+  Transcript appended(const std::string& fields);
   Transcript vm(const std::string& event);
   Transcript vm_exits();
   Transcript peer(const std::string& frame);

@@ -31,7 +31,7 @@ Answer audit(Machine& machine) {
           to_hex(machine.state().audit())};
 }
 
-// Nothing that a client is told may be lost, so it is told only once every input so far is in the journal.
+// Nothing that a client is told may be lost, so it is told only once every input so far is in the journal, and marked.
 Answer once_durable(Machine& machine, std::string line) {
   machine.journal().hurry(now());
   return {std::move(line), machine.fold().sequence()};

@@ -47,11 +47,12 @@ wire::Fold replay_journal(const FoldRules& rules, const google::protobuf::Repeat
 }
 
 JournalWriter::JournalWriter(const wire::Fold& fold, uint64_t epoch, uint64_t durable, Time now)
-    : fold_(fold), epoch_(epoch), durable_(durable) {
+    : fold_(fold), epoch_(epoch), durable_(durable), last_write_(fold.sequence()) {
   plan(now);
 }
 
 void JournalWriter::on_input(const wire::Input& input, Time now) {
+  if (input.kind() == wire::Input::WRITE) last_write_ = fold_.sequence();
   tail_.push_back(input);
   if (tail_.size() > kInputsBetweenCompactions) tail_.pop_front();
   plan(now);
@@ -116,6 +117,7 @@ journal::Entry JournalWriter::entry(bool compacts) const {
   entry.set_to(fold_.sequence());
   entry.set_content(pack(content));
   entry.set_compacts(compacts);
+  entry.set_needs_no_mark(last_write_ <= durable_);
   return entry;
 }
 

@@ -42,6 +42,8 @@ class JournalWriter {
   const uint64_t epoch_;
   uint64_t durable_;
   uint64_t wanted_ = 0;
+  // No later input is a client's write.
+  uint64_t last_write_;
   // The newest inputs. If they do not reach back to the journal's end, the whole fold is sent instead.
   std::deque<wire::Input> tail_;
 

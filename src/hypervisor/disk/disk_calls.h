@@ -31,12 +31,14 @@ struct DiskCall {
     kStorageRead,
     kStorageReadNewest,
     kStorageLookFor,
+    // An agent of 0.3.0 that is still running may start this baton-disk.
     kStorageOverwrite,
+    kStorageExtend,
   };
 
   Kind kind = kRelease;
   uint64_t offset = 0;
-  // Flags, how much to read, or the newest file that is known.
+  // Flags, how much to read, the newest file that is known, or the size to extend to.
   uint64_t number = 0;
   uint64_t size = 0;
 };

@@ -35,6 +35,7 @@ storage::Result use_storage(const DiskCall& call, std::string_view given) try {
   if (call.kind != DiskCall::kStorageRead || path != storage::kClusterIdFile) folder.require(cluster);
   if (call.kind == DiskCall::kStorageCreate) return {folder.create(path, given) ? kOk : kExists};
   if (call.kind == DiskCall::kStorageLookFor) return {fs::is_regular_file(root / path) ? kOk : kAbsent};
+  if (call.kind == DiskCall::kStorageExtend) return {kOk, folder.extend(path, call.number)};
   if (call.kind == DiskCall::kStorageOverwrite) {
     folder.overwrite(path, given);
     return {kOk};
@@ -103,6 +104,7 @@ class Server {
       case DiskCall::kStorageReadNewest:
       case DiskCall::kStorageLookFor:
       case DiskCall::kStorageOverwrite:
+      case DiskCall::kStorageExtend:
         result = to_bytes(use_storage(call, given));
         return true;
     }

@@ -28,7 +28,8 @@ Custody::Custody(const HostFacts& host, storage::Registry& registry, const VmNam
     : host_(host),
       claim_(registry, vm, adopted),
       claim_timer_(registry, vm),
-      process_(adopted ? Process::kSilent : Process::kNone) {}
+      process_(adopted ? Process::kSilent : Process::kNone),
+      journal_(registry, vm) {}
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
   if (view.revision() == view_.revision()) {
@@ -77,6 +78,10 @@ void Custody::on_reply(Time now, const cluster::ChangeReply& reply) {
     claim_.on_journal(record(), reply.journal().empty() ? 0 : reply.journal().rbegin()->to());
 }
 
+void Custody::on_appended(const journal::Appended& appended, Actions& actions) {
+  if (has_process()) journal_.on_appended(appended, record_for_journal(), actions);
+}
+
 void Custody::on_attached(bool listed) {
   requested_.reset();
   wants_look_ |= !listed;
@@ -88,6 +93,7 @@ void Custody::forget_record() {
   recovering_.reset();
   abandon_start();
   found_pause_ = {};
+  journal_.drop_answer();
   // A restored store gives out epochs and attempts' numbers again.
   newest_epoch_started_ = failed_epoch_ = joined_ = reinstated_ = 0;
   take_off_list();
@@ -223,11 +229,12 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
 
   // A destination runs before the record says so, and the journal would refuse it until then.
-  if (owns() && claim_.holds()) journal_.advance(host_.attached, actions);
+  const Time journal_due = journal_.advance(now, record_for_journal(), host_.attached, actions);
 
   const bool attempt_began = !had_attempt && (source_ || destination_);
   const Time start_due = !has_process() && now < no_start_before_ ? no_start_before_ : kNever;
-  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due, timing_due});
+  return std::min(
+      {journal_due, attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due, timing_due});
 }
 
 Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {

@@ -26,6 +26,7 @@ class Custody {
 
   void on_view(Time now, const cluster::RecordView& view);
   void on_reply(Time now, const cluster::ChangeReply& reply);
+  void on_appended(const journal::Appended& appended, Actions& actions);
   // A new stream to a controller has begun. `listed`: its list of this host's records had this one.
   void on_attached(bool listed);
   // The store has lost writes, so every view so far may be wrong. This ends the attempt, if there is one.
@@ -62,7 +63,10 @@ class Custody {
   const std::string& started_from() const { return standing_.from(); }
   uint64_t process_epoch() const { return standing_.epoch(); }
   const std::string& trouble() const { return trouble_; }
-  const cluster::ClaimObstacle& claim_obstacle() const { return claim_.obstacle(); }
+  // What keeps the VM from starting, moving or confirming a write. Its `why` is empty if nothing does.
+  const cluster::ClaimObstacle& claim_obstacle() const {
+    return claim_.obstacle().why().empty() ? journal_.obstacle() : claim_.obstacle();
+  }
   // The source has asked for a turn to pause, and must get none until the storage has answered this host.
   bool withholds_turn(Time now) const;
   // It would get none for that reason, if it asked.
@@ -131,6 +135,8 @@ class Custody {
   Change change(Change::Kind kind, uint64_t attempt) const;
   bool record_holds(AttemptNumber attempt) const { return attempt.is(record().attempt().number()); }
   bool owns() const;
+  // Null unless the process may append to its journal.
+  const cluster::VmRecord* record_for_journal() const { return owns() && claim_.holds() ? &record() : nullptr; }
   // See describes() in generations.h.
   bool record_describes(const vm::Standing& process) const;
   bool record_describes_process() const { return record_describes(standing_); }

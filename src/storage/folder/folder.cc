@@ -157,6 +157,23 @@ void Folder::overwrite(const fs::path& name, std::string_view bytes) const {
   if (!file || ::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) fail("write", name);
 }
 
+// By writing the last byte, since ftruncate() would shorten a file that another host has just made longer.
+uint64_t Folder::extend(const fs::path& name, uint64_t size) const {
+  const WithoutUmask without_umask;
+  const Descriptor parent = open_parent(name, /*make=*/true);
+  const int flags = O_WRONLY | (size == 0 ? 0 : O_CREAT) | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+  const Descriptor file{::openat(parent.get(), name.filename().c_str(), flags, mode_ & 0666)};
+  if (!file && size == 0 && errno == ENOENT) return 0;
+  struct stat status = {};
+  if (!file || ::fstat(file.get(), &status) != 0) fail("open", name);
+  // First, so that a file which has any bytes has a durable name.
+  if (status.st_size == 0) sync(parent, name);
+  size = std::max<uint64_t>(size, status.st_size);
+  if (size > 0 && ::pwrite(file.get(), "\n", 1, static_cast<off_t>(size - 1)) != 1) fail("write", name);
+  if (::fdatasync(file.get()) != 0) fail("sync", name);
+  return size;
+}
+
 Descriptor Folder::open_parent(const fs::path& name, bool make) const {
   Descriptor folder{::fcntl(root_.get(), F_DUPFD_CLOEXEC, 0)};
   if (!folder) fail("open", name);

@@ -34,8 +34,10 @@ class Folder {
   // Returns false if the name is taken, perhaps by an earlier try. Either way the file is synced. After a failure the
   // outcome is unknown. It changes the umask for a moment, so no other thread may be creating files.
   bool create(const std::filesystem::path& name, std::string_view bytes) const;
-  // For a host's beat or a journal's mark, the only files that change. It must always have the same size.
+  // For a host's beat. It must always have the same size, and is not synced.
   void overwrite(const std::filesystem::path& name, std::string_view bytes) const;
+  // For a journal's mark. Returns the file's size, which is at least `size` and is synced. For 0 it creates no file.
+  uint64_t extend(const std::filesystem::path& name, uint64_t size) const;
 
  private:
   // The folder that holds `name`. Without `make`, it is empty if there is none.

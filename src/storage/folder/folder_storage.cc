@@ -17,6 +17,8 @@ using hypervisor::DiskCall;
 
 // Calls mostly wait for syncs, which a filesystem does together if they come together.
 constexpr size_t kMostWorkers = 8;
+// Guests' writes leave the others to claims, for which a paused guest may be waiting.
+constexpr size_t kMostExtending = kMostWorkers / 2;
 // By default, the limit on a call is then two weeks.
 constexpr size_t kMostDoublings = 16;
 // A host that moves no VM keeps no thread or process for its storage.
@@ -120,8 +122,22 @@ void FolderStorage::create(std::string path, std::string content, Done done) {
   call({DiskCall::kStorageCreate}, path, content, std::move(done));
 }
 
-void FolderStorage::overwrite(std::string path, std::string content, Done done) {
-  call({DiskCall::kStorageOverwrite}, path, content, std::move(done));
+void FolderStorage::extend(std::string path, uint64_t size, Done done) {
+  extensions_.push_back({std::move(path), size, std::move(done)});
+  start_extensions();
+}
+
+void FolderStorage::start_extensions() {
+  for (; extending_ < kMostExtending && !extensions_.empty(); extensions_.pop_front()) {
+    Extension& next = extensions_.front();
+    ++extending_;
+    call({.kind = DiskCall::kStorageExtend, .number = next.size}, next.path, "",
+         [this, done = std::move(next.done)](Result result) {
+           --extending_;
+           start_extensions();
+           done(std::move(result));
+         });
+  }
 }
 
 void FolderStorage::read(std::string path, Done done) {

@@ -5,6 +5,7 @@
 // can be mounted again under a running agent.
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -31,14 +32,20 @@ class FolderStorage final : public Storage {
   void set_cluster(ClusterId cluster) { cluster_ = std::move(cluster); }
 
   void create(std::string path, std::string content, Done done) override;
-  void overwrite(std::string path, std::string content, Done done) override;
+  void extend(std::string path, uint64_t size, Done done) override;
   void read(std::string path, Done done) override;
   void look_for(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
 
  private:
   class Workers;
+  struct Extension {
+    std::string path;
+    uint64_t size = 0;
+    Done done;
+  };
 
+  void start_extensions();
   void call(hypervisor::DiskCall call, const std::string& path, const std::string& content, Done done);
 
   const std::filesystem::path folder_;
@@ -46,6 +53,9 @@ class FolderStorage final : public Storage {
   uint64_t calls_ = 0;
   // By the call's number. They stay on the agent's thread.
   std::map<uint64_t, Done> waiting_;
+  // The calls of `extend` that have yet to begin, and the number that are under way.
+  std::deque<Extension> extensions_;
+  size_t extending_ = 0;
   const std::shared_ptr<Workers> workers_;
 };
 

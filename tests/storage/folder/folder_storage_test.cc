@@ -46,6 +46,7 @@ class FolderStorageTest : public ::testing::Test {
   Result create(const std::string& path, const std::string& content = "") {
     return await(std::bind_front(&Storage::create, &storage_, path, content));
   }
+  Result extend(uint64_t size) { return await(std::bind_front(&Storage::extend, &storage_, "vms/db/mark", size)); }
   Result read(const std::string& path) { return await(std::bind_front(&Storage::read, &storage_, path)); }
   Result read_newest(const std::string& folder, uint64_t known = 0) {
     return await(std::bind_front(&Storage::read_newest, &storage_, folder, known));
@@ -65,6 +66,28 @@ TEST_F(FolderStorageTest, CreatesAFileOnceAndLeavesNoDraft) {
   EXPECT_EQ(create("vms/db/1", "other").status, kExists);
   EXPECT_THAT(read("vms/db/1"), FieldsAre(kOk, 0, content, ""));
   EXPECT_EQ(std::distance(fs::directory_iterator(root_ / "vms/db"), {}), 1);
+}
+
+TEST_F(FolderStorageTest, ExtendsAFileAndNeverShortensIt) {
+  EXPECT_THAT(extend(0), FieldsAre(kOk, 0, "", ""));
+  EXPECT_FALSE(fs::exists(root_ / "vms/db/mark"));
+  EXPECT_THAT(extend(5000), FieldsAre(kOk, 5000, "", ""));
+  EXPECT_EQ(extend(7).number, 5000);
+  EXPECT_EQ(extend(0).number, 5000);
+  EXPECT_EQ(fs::file_size(root_ / "vms/db/mark"), 5000);
+}
+
+TEST_F(FolderStorageTest, TheLongestOfManyExtensionsAtOnceStands) {
+  constexpr uint64_t kCalls = 50;
+  uint64_t answers = 0;
+  for (uint64_t size = kCalls; size > 0; --size) {
+    storage_.extend("vms/db/mark", size, [&, size](const Result& result) {
+      EXPECT_GE(result.number, size) << result.error;
+      ++answers;
+    });
+  }
+  while (answers < kCalls) io_.run_one();
+  EXPECT_EQ(fs::file_size(root_ / "vms/db/mark"), kCalls);
 }
 
 TEST_F(FolderStorageTest, EachRaceHasOneWinner) {
