@@ -80,6 +80,13 @@ void Claimant::record_end(const claims::End& end) {
   start_over();
 }
 
+void Claimant::record_no_grant(const Holder& destination) {
+  if (destination.token() == 0) return;
+  claims::End end;
+  end.set_never_ran(true);
+  ends_to_write_.push_back({destination, end});
+}
+
 void Claimant::on_process_ended() {
   record_end({});
   if (!std::exchange(adopted_, false)) return;

@@ -48,6 +48,8 @@ class Claimant {
   void on_journal(const cluster::VmRecord& record, uint64_t length);
   // The process will never run the VM again, though it may have yet to exit.
   void record_end(const claims::End& end);
+  // A destination that this host's claim may name will never get its grant. That is its end, whatever its host says.
+  void record_no_grant(const claims::Holder& destination);
   // The process has exited, or will never be launched. That may be an adopted one that never said what it was.
   void on_process_ended();
   // Other hosts' ends that the record carries. Each stays true whatever the store loses, since no token is used twice.

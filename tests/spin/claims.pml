@@ -375,6 +375,9 @@ end:
   /* The agent alone dies; the process alone; the host crashes; the host is gone for good. */
   :: d_step { may_fail && !me.down -> lose_agent() }
   :: d_step { may_fail && vm.state >= RUNNING && !me.down -> faults++; end_process() }
+  /* A source that loses its process before any grant writes its destination's end too. */
+  :: d_step { may_fail && vm.state == RUNNING && me.shared && newest(h).token_in_use ->
+              faults++; newest(me.destination - 1).end_written = 1; end_process() }
   :: d_step { !calm && vm.state != ABSENT && me.down -> erase(vm) }
   :: d_step { !calm && powered_off && for_all(is_whole) -> me.destroyed = 1 }
 #ifdef MOUNT_FAILS

@@ -44,6 +44,8 @@ typedef Agent {
   bit down;
   unsigned seen : 5;    /* A revision of the record. */
   unsigned received : 2; /* The newest attempt that it has taken in or refused. */
+  unsigned withheld : 2; /* The newest attempt for which it has promised to send no grant. */
+  bit heard_give_up;     /* It is the agent that told its process to give up. */
   unsigned recovering : 4 /* The epoch that its RECOVER names, or 0. */
 }
 Agent agent[2];
@@ -78,7 +80,13 @@ inline renounce(n) {
   fi
 }
 
-#define may_move (source && view.source_run == latest_run[h] && vm.state == RUNNING && vm.renounced < viewed)
+#define may_move (source && view.source_run == latest_run[h] && vm.state == RUNNING && vm.renounced < viewed && \
+                  me.withheld < viewed)
+#ifdef NEW_AGENT_GRANTS
+#define may_grant (me.withheld < vm.attempt)
+#else
+#define may_grant (me.withheld < vm.attempt && me.heard_give_up)
+#endif
 
 proctype Source(bit h) {
 end:
@@ -92,9 +100,14 @@ end:
   :: d_step { vm.state == PAUSED -> renounce(vm.attempt) }
   :: d_step { source && (vm.state == RUNNING || vm.state == PAUSED) && is_news(close) ->
               renounce(viewed); writes[h].close = 1 }
+  /* The agent that began the attempt may promise in place of a process that hangs or is gone. */
+  :: d_step { !calm && source && view.source_run == latest_run[h] && vm.state != RUNNING && !sent[viewed].grant &&
+              is_news(close) ->
+              me.withheld = viewed; writes[h].close = 1 }
   /* Rule 4. The agent may die between these two steps. */
-  :: d_step { !calm && up && vm.state == PAUSED && sent[vm.attempt].prepared -> vm.state = GAVE_UP }
-  :: d_step { !calm && up && vm.state == GAVE_UP && !sent[vm.attempt].grant -> sent[vm.attempt].grant = 1 }
+  :: d_step { !calm && up && vm.state == PAUSED && sent[vm.attempt].prepared -> vm.state = GAVE_UP; me.heard_give_up = 1 }
+  :: d_step { !calm && up && vm.state == GAVE_UP && may_grant && !sent[vm.attempt].grant ->
+              sent[vm.attempt].grant = 1; me.heard_give_up = 0 }
   /* Rules 5 and 6: having given up or lost its process, it asks, and does what the record finally says. */
   :: d_step { source && (vm.state == ABSENT || (vm.state == GAVE_UP && vm.attempt == viewed)) && is_news(ask) ->
               writes[h].ask = 1 }
@@ -161,7 +174,9 @@ end:
   od
 }
 
-inline lose_agent() { faults++; me.down = 1; me.seen = 0; me.received = 0; me.recovering = 0 }
+inline lose_agent() {
+  faults++; me.down = 1; me.seen = 0; me.received = 0; me.recovering = 0; me.withheld = 0; me.heard_give_up = 0
+}
 
 #define may_fail (!calm && faults < FAULTS)
 #define powered_off (me.down && vm.state == ABSENT)

@@ -42,7 +42,7 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
   const bool new_epoch = view.record().epoch() != record().epoch();
   // A new VM of the same name may count its epochs and attempts from lower down.
   if (view.record().id() != record().id() && !has_process()) {
-    newest_epoch_started_ = joined_ = reinstated_ = 0;
+    newest_epoch_started_ = joined_ = withheld_ = reinstated_ = 0;
     checkpoints_deleted_ = false;
   }
   view_ = view;
@@ -95,7 +95,7 @@ void Custody::forget_record() {
   found_pause_ = {};
   journal_.drop_answer();
   // A restored store gives out epochs and attempts' numbers again.
-  newest_epoch_started_ = failed_epoch_ = joined_ = reinstated_ = 0;
+  newest_epoch_started_ = failed_epoch_ = joined_ = withheld_ = reinstated_ = 0;
   take_off_list();
 }
 
@@ -193,14 +193,31 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   identified_.reset();
   take_off_list();
   renouncing_ = renounced_ = 0;
-  asked_to_shut_down_ = false;
+  asked_to_shut_down_ = unresponsive_ = false;
   journal_.on_vm_exit();
 }
 
 void Custody::lose_attempt(Actions& actions) {
   if (source_) source_->on_process_lost(actions);
+  if (source_ && !source_->granted()) withhold_grant();
   if (destination_) destination_->on_process_lost(trouble_, actions);
   end_attempt(actions);
+}
+
+// Rule 3. Every grant goes through the agent that began the attempt, so that agent can promise in its process's place.
+// The destination's copy will then never run, and nothing need wait for that host to say so.
+void Custody::withhold_grant() {
+  withheld_ = source_->attempt().value;
+  if (source_->wants_claim()) claim_.record_no_grant(source_->receiver());
+}
+
+bool Custody::grant_is_withheld() const {
+  return withheld_ != 0 && record_holds(AttemptNumber{withheld_}) && host_.run.is(record().attempt().source_run());
+}
+
+cluster::Change Custody::settle_attempt() const {
+  const bool may_close = grant_is_withheld() && record().attempt().state() != cluster::Attempt::ASKED;
+  return change(may_close ? Change::CLOSE : Change::ASK, record().attempt().number());
 }
 
 void Custody::end_attempt(Actions& actions) {
@@ -248,7 +265,12 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
                       claim_.obstacle().why());
     due = source_->advance(now, flow, actions);
     if (source_->granted() && !open && owns()) source_->on_refused(now);
-    if (source_->over() || (source_->granted() && !open)) end_attempt(actions);
+    const bool is_stuck = unresponsive_ && source_->awaits_last_answer();
+    if (is_stuck) {
+      source_->on_process_hung(actions);
+      withhold_grant();
+    }
+    if (is_stuck || source_->over() || (source_->granted() && !open)) end_attempt(actions);
   }
   if (destination_) due = advance_destination(now, actions);
 

@@ -33,6 +33,8 @@ class Custody {
   void forget_record();
   void on_vm_event(Time now, const vm::Event& event, Actions& actions);
   void on_vm_exit(Time now, Actions& actions);
+  // The process has stopped answering pings, or answers again.
+  void set_unresponsive(bool unresponsive) { unresponsive_ = unresponsive; }
   // An operator's order. It does nothing unless that is this copy, and the records still do not account for it.
   void end_unrecorded(const cluster::Copy& copy, Actions& actions);
   // Call after any event, to this or to its source or destination, and at the time that it returns.
@@ -93,6 +95,10 @@ class Custody {
   void on_found(Time now, const vm::Standing& standing, Actions& actions);
   void on_guest_gone(const vm::Event& event, Actions& actions);
   void lose_attempt(Actions& actions);
+  void withhold_grant();
+  // For the record's attempt, when the process has given up or is gone.
+  Change settle_attempt() const;
+  bool grant_is_withheld() const;
   void record_powered_off();
   void record_never_ran(uint64_t attempt);
   Time advance_attempt(Time now, const Flow& flow, Actions& actions);
@@ -163,6 +169,7 @@ class Custody {
 
   Process process_ = Process::kNone;
   vm::Standing standing_;
+  bool unresponsive_ = false;
   // Which copy a process is that has not said so itself; and the last whose guest switched itself off.
   std::optional<vm::Standing> identified_;
   std::optional<vm::Standing> powered_off_;
@@ -200,7 +207,9 @@ class Custody {
   uint64_t joined_ = 0;
   std::unique_ptr<Source> source_;
   std::unique_ptr<Destination> destination_;
-  // How that attempt ended here.
+  // An attempt that this agent has ended without its process's promise, and for which no grant will ever be sent.
+  uint64_t withheld_ = 0;
+  // How the newest attempt ended here.
   std::optional<cluster::Ending> ending_;
   bool owes_over_ = false;
   // A handover that an earlier agent left in doubt. Unless the VM resumes here, its destination measures it.

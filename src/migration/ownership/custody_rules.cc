@@ -69,8 +69,8 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
   if (!recovering_) {
     if (host_.name.is(attempt.destination())) return receive(actions);
     if (!host_.name.is(record().owner())) return std::nullopt;
-    // Rules 3 and 6: the lost process may have given up, so this host may neither close the record nor trust it.
-    if (record().has_attempt()) return change(Change::ASK, attempt.number());
+    // Rules 3 and 6: the lost process may have given up, so this host may not trust the record's owner.
+    if (record().has_attempt()) return settle_attempt();
     if (record().deleting() && !std::exchange(checkpoints_deleted_, true)) actions.add(action::Forget{});
     if (record().deleting()) return may_remove(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
     if (is_powered_off(record())) return std::nullopt;
@@ -213,7 +213,7 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
   if (const uint64_t gave_up_to = standing_.gave_up_to(); gave_up_to != 0) {
     // Rule 5: no timeout resumes it. Only the record's word that the destination refused does.
     if (record_holds(AttemptNumber{gave_up_to})) {
-      return !source_ || source_->wants_to_ask(now) ? Wish{change(Change::ASK, gave_up_to)} : std::nullopt;
+      return !source_ || source_->wants_to_ask(now) ? Wish{settle_attempt()} : std::nullopt;
     }
     if (view_.start_held()) return change(Change::STOPPED, 0);
     resume_once_claimed(now, actions);
@@ -230,6 +230,7 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
 
   const bool fresh =
       host_.run.is(attempt.source_run()) && attempt.number() > joined_ && attempt.state() == cluster::Attempt::OPEN;
+  if (grant_is_withheld()) return settle_attempt();
   if (!fresh) {
     // Rule 3: the live process never gave up to this attempt. Once it promises never to, the source may close it.
     return renounce(attempt.number(), actions) ? Wish{change(Change::CLOSE, attempt.number())} : std::nullopt;

@@ -369,7 +369,17 @@ void Source::on_refused(Time now) {
 }
 
 void Source::on_process_lost(Actions& actions) {
-  cluster::Ending ending = failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the VM's process on the source died");
+  end_without_process("the VM's process on the source died", actions);
+}
+
+void Source::on_process_hung(Actions& actions) {
+  end_without_process("the VM's process on the source does not answer", actions);
+}
+
+// It may have given up, but only this object could have made a grant of that.
+void Source::end_without_process(const std::string& why, Actions& actions) {
+  if (stage_ == Stage::kGivingUp) stage_ = Stage::kFinishing;
+  cluster::Ending ending = failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, why);
   ending.set_blameless(true);
   end(std::move(ending), actions);
 }

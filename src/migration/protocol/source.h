@@ -37,7 +37,9 @@ class Source {
   void on_claim(bool shared, const std::string& obstacle);
   // It has given up, and the record says that the VM stays here.
   void on_refused(Time now);
+  // After either, it is not used again, and has sent no grant unless it is `granted`.
   void on_process_lost(Actions& actions);
+  void on_process_hung(Actions& actions);
   // The channel to the VM's process closed, and this is what the process said on the new one.
   void on_redialled(Time now, const vm::Standing& standing, Actions& actions);
   // Call after any of the above, when the flow changes, and at the time that it returns.
@@ -59,6 +61,8 @@ class Source {
   // What it does next decides how long the VM stays paused.
   bool in_pause(Time now) const;
   bool granted() const { return stage_ == Stage::kGranted; }
+  // It has told the process to give up or to renounce, and nothing but the answer would take it further.
+  bool awaits_last_answer() const { return stage_ == Stage::kGivingUp || stage_ == Stage::kRenouncing; }
   // The VM runs here, and has promised never to give up to this attempt.
   bool over() const { return stage_ == Stage::kOver; }
   cluster::Ending ending() const;
@@ -123,6 +127,7 @@ class Source {
   void on_resumed(Time now, const vm::Resumed& resumed, Actions& actions);
   void on_prepared(Time now, const peer::Seal& seal, Actions& actions);
   void on_trouble(const vm::Event& event, Actions& actions);
+  void end_without_process(const std::string& why, Actions& actions);
   void on_gave_up(Time now, Actions& actions);
   void measure_pause(Time now);
   void count_undone_pause(Time now);

@@ -1,5 +1,5 @@
 """As unseen-rollback-starts-an-old-journal, but the shared storage is read-only from before the write until the power fails. So the
-write has no mark, and the VM starts without it. With --control the store keeps its disk."""
+write has no mark, is confirmed all the same, and the VM starts without it. With --control the store keeps its disk."""
 
 import runpy
 import sys

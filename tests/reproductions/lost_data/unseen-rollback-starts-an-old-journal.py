@@ -29,7 +29,9 @@ def main():
         with mounted(folder, "--bind", "-o", "ro", folder) if STORAGE_IS_AWAY else contextlib.nullcontext():
             c.copy_store_disk("old")
             before = wait(marks, 10) or []
-            c.run("vm", "write", "db", 1, 222)
+            # With the storage away the write may wait. It may then be lost, but it may not be confirmed.
+            is_confirmed = c.guest("host-0/run", "db", "write 1 222", timeout=10) == "ok"
+            assert is_confirmed or STORAGE_IS_AWAY
             wait(lambda: marks() != before, 10)
             c.power_off("host-0")
 
@@ -44,8 +46,8 @@ def main():
         assert wait(lambda: read().startswith("ok") or c.vm_state("db") == "MISSING", 60)
         c.say("vm", "show", "db")
         if read().startswith("ok"):
-            print("confirmed 222, read:", read())
-            return read() != "ok 222"
+            print("222 was confirmed:", is_confirmed, "; read:", read())
+            return read() not in (["ok 222"] if is_confirmed or CONTROL else ["ok 111", "ok 222"])
         assert "lacks confirmed writes" in c.ask("vm", "show", "db")["waiting_for"]
         c.run("vm", "recover", "db")
         assert wait(lambda: c.serves("db", 1, 111), 30), "it does not start once the loss is accepted"

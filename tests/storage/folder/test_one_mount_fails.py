@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.cluster import SMALL, eventually
@@ -129,10 +130,24 @@ def test_a_drain_of_that_host_says_why_it_waits_and_ends_once_the_mount_is_mende
         cluster.run("drain", "host-1", "--no-wait")
         await_reason(cluster)
         cluster.run("host", "safe-to-reboot", "host-1", status=1)
-        assert cluster.ask_guest("host-1", "db", "write 3 333") == "ok"
+        assert '"running"' in cluster.ask_guest("host-1", "db", "stat")
+        assert cluster.ask_guest("host-1", "db", "write 3 333", within_s=1) is None
     assert_db_works_on(cluster, "host-0")
+    assert cluster.read("db", 3) == 333
     cluster.run("host", "safe-to-reboot", "host-1", "--wait", "1m")
     assert "shared storage" not in cluster.run("host", "show", "host-0").stdout
+
+
+@any_fault
+def test_a_write_is_confirmed_only_once_the_mount_is_mended(cluster, fail_mount, fault):
+    create(cluster, "db", "host-1")
+    with ThreadPoolExecutor(1) as client:
+        with fail_mount(fault):
+            answer = client.submit(cluster.ask_guest, "host-1", "db", "write 1 222", 2 * SOON_S)
+            await_reason(cluster)
+            assert not answer.done()
+        assert answer.result() == "ok"
+    eventually(lambda: not cluster.json("vm", "show", "db").get("waiting_for"), "the reason to go", SOON_S)
 
 
 @any_fault
