@@ -1,6 +1,6 @@
 # A command outlives a root worker that is killed with both of its watchdogs
 
-**Fixed for the shell's process group, and open for a process that has left it,** as under `timeout` or `setsid`. Found by reading the fix for `command-of-another-user-outlives-its-worker`.
+**Fixed,** at first only for the shell's process group, and [later for every other](../ending-a-rollouts-command.md). Found by reading the fix for `command-of-another-user-outlives-its-worker`.
 
 **How it shows.** All three processes get SIGKILL. What the command has started lives on, and the host goes to another worker at the end of the lease.
 
@@ -13,4 +13,4 @@ A worker that marks its lease has no such pipe: the kernel lets user 0 send that
 machine, so every such death would then need an operator, where the manual promises that the host goes to another worker. A pid namespace would end the command
 with its watchdog, but hides the machine's other processes from it.
 
-**Test.** The script of this name. `test_a_process_outside_the_shells_group…` is expected to fail.
+**Test.** The script of this name, and `test_a_process_outside_the_shells_group…`.

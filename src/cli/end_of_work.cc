@@ -9,6 +9,7 @@
 #include <array>
 
 #include "cli/error.h"
+#include "cli/tethers.h"
 
 namespace baton::cli {
 namespace {
@@ -19,6 +20,7 @@ constexpr Duration kPatience = 1h;
 }  // namespace
 
 bool commands_may_be_unkillable() {
+  if (!Tethers::are_possible()) return true;
   if (::prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) == 1) return false;
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = 0};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};

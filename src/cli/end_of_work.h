@@ -8,7 +8,8 @@
 
 namespace baton::cli {
 
-// Whether a command of this process's could come to run as a user whose processes this one may not kill.
+// Whether a command of this process's could come to run as a user whose processes this one may not kill, or could
+// outlive its watchdogs.
 bool commands_may_be_unkillable();
 
 // The arguments for say_that_work_has_ended(), which another process calls.

@@ -21,6 +21,7 @@
 
 #include "base/descriptor.h"
 #include "cli/end_of_work.h"
+#include "cli/tethers.h"
 
 namespace baton::cli {
 namespace {
@@ -80,23 +81,11 @@ bool take_deadline(const Descriptor& timer) {
   return left > 0s && ::timerfd_settime(timer.get(), 0, &after, nullptr) == 0;
 }
 
-// A pipe whose ends only the watchdog keeps. As the first of them closes, the kernel sends the other's owner a signal.
-using Tether = std::array<Descriptor, 2>;
-
-// So the calling process's group is killed when the watchdog ends, even if no other process is left to do it.
-void tie_group_to(const Tether& tether) {
-  for (const Descriptor& end : tether) {
-    ::fcntl(end.get(), F_SETOWN, -::getpid());
-    ::fcntl(end.get(), F_SETSIG, SIGKILL);
-    ::fcntl(end.get(), F_SETFL, O_ASYNC);
-  }
-}
-
 // It leads a session, so that its `kill 0` reaches neither of its guards, and so that it has no terminal. Any process
 // that read one would be stopped, and nothing would ever continue it.
-[[noreturn]] void become_shell(char** arguments, const Tether* tether) {
-  ::setsid();
-  if (tether) tie_group_to(*tether);
+[[noreturn]] void become_shell(char** arguments, const Tethers& tethers) {
+  ::close(tethers.requests());
+  if (::setsid() < 0) ::_exit(kCannotExecute);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::close(kWatchdogSocket);
   sigset_t none;
@@ -106,10 +95,14 @@ void tie_group_to(const Tether& tether) {
   ::_exit(kCannotExecute);
 }
 
-CommandEnd await_shell(pid_t shell, const Descriptor& timer, const Descriptor& signals) {
-  std::array<pollfd, 3> events{{{timer.get(), POLLIN, 0}, {kWatchdogSocket, POLLIN, 0}, {signals.get(), POLLIN, 0}}};
+CommandEnd await_shell(pid_t shell, const Descriptor& timer, const Descriptor& signals, Tethers& tethers) {
+  std::array<pollfd, 4> events{{{timer.get(), POLLIN, 0},
+                                {kWatchdogSocket, POLLIN, 0},
+                                {signals.get(), POLLIN, 0},
+                                {tethers.requests(), POLLIN, 0}}};
   while (::poll(events.data(), events.size(), -1) > 0 && events[0].revents == 0) {
     if (events[1].revents != 0 && !take_deadline(timer)) break;
+    if (events[3].revents != 0) tethers.serve();
     signalfd_siginfo signal{};
     std::ignore = ::read(signals.get(), &signal, sizeof signal);
     int status = 0;
@@ -120,7 +113,7 @@ CommandEnd await_shell(pid_t shell, const Descriptor& timer, const Descriptor& s
   return {Cause::kTimeIsUp};
 }
 
-// Work that may outlast its lease holds its host until it has ended, and so needs no tether.
+// Work that may outlast its lease holds its host until it has ended, and so needs no tethers.
 CommandEnd run_shell(char** arguments, bool may_outlast_lease) {
   // Another pid namespace's /proc would name the wrong processes.
   std::error_code error;
@@ -131,14 +124,13 @@ CommandEnd run_shell(char** arguments, bool may_outlast_lease) {
   const Descriptor signals{::signalfd(-1, &child_ended, SFD_CLOEXEC | SFD_NONBLOCK)};
   const Descriptor timer{::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
   if (!signals || !timer || ::prctl(PR_SET_CHILD_SUBREAPER, 1) != 0) return {Cause::kNeverRan, errno};
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return {Cause::kNeverRan, errno};
-  const Tether tether{Descriptor{ends[0]}, Descriptor{ends[1]}};
+  Tethers tethers;
+  if (!may_outlast_lease && !tethers.begin()) return {Cause::kNeverRan, errno};
   if (!take_deadline(timer)) return {Cause::kTimeIsUp};
   const pid_t shell = ::fork();
   if (shell < 0) return {Cause::kNeverRan, errno};
-  if (shell == 0) become_shell(arguments, may_outlast_lease ? nullptr : &tether);
-  const CommandEnd end = await_shell(shell, timer, signals);
+  if (shell == 0) become_shell(arguments, tethers);
+  const CommandEnd end = await_shell(shell, timer, signals, tethers);
   ::kill(-shell, SIGKILL);
   return end;
 }

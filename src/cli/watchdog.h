@@ -5,7 +5,7 @@
 // Both are subreapers, so whatever the command starts stays below them, in any process group or session and however it
 // forks. Either ends all of that before it exits, and they go on if the worker is stopped or killed. A
 // process that they may not kill can outlast the lease, so the last of the two then has the controllers told. Where
-// there can be none, the kernel ends the shell's process group if both are killed.
+// there can be none, the kernel ends all of it if both are killed (tethers.h).
 #pragma once
 
 #include <string_view>

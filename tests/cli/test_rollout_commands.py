@@ -99,25 +99,25 @@ def kill_with_both_watchdogs(worker, shell):
         os.kill(victim, signal.SIGKILL)
 
 
-class CommandRunsOn(AssertionError):
-    pass
-
-
 @pytest.mark.skipif(os.geteuid() != 0, reason="another user's worker holds its host")
-@pytest.mark.xfail(
-    reason="open bug: command-outlives-a-root-worker-and-its-watchdogs", raises=CommandRunsOn, strict=True
-)
-def test_a_process_outside_the_shells_group_does_not_outlive_both_watchdogs(cluster, work):
-    worker, shell, child = work(ESCAPES["setsid"], lease="16s")
+@pytest.mark.parametrize("escape", ESCAPES)
+def test_a_process_outside_the_shells_group_does_not_outlive_both_watchdogs(cluster, work, escape):
+    worker, shell, child = work(ESCAPES[escape], lease="16s")
     with open(os.pidfd_open(child)) as exited:
         kill_with_both_watchdogs(worker, shell)
         try:
             eventually(lambda: cluster.run("rollout", "next", "kernel", status=None).stdout, "the host to be given out")
-            if not select.select([exited], [], [], 0)[0]:
-                raise CommandRunsOn
+            assert select.select([exited], [], [], 0)[0]
         finally:
             with contextlib.suppress(ProcessLookupError):
                 signal.pidfd_send_signal(exited.fileno(), signal.SIGKILL)
+
+
+def test_a_command_may_start_more_sessions_than_its_watchdog_has_descriptors(work):
+    command = 'for _ in $(seq 300); do setsid --wait true || exit; done; setsid --wait sh -c "$CHILD"'
+    worker, _, child = work(command, wrapper=("prlimit", "--nofile=128"))
+    worker.kill()
+    eventually(lambda: not exists(child), "the command's child to end")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process as another user")
