@@ -42,6 +42,7 @@ A signal goes through a pidfd that was checked against the VM's lock. A process 
 | QEMU refuses the first `cont` for a second, after `stand_down` or the loss of the agent | One that has not run | No `cont` is outstanding, and none has succeeded |
 | QEMU exits, or says that the guest needs a reset; a device dies | Any | The state is gone already |
 | `baton-qemu` dies | Any | QEMU gets SIGKILL from the kernel, since no guest may run without its watchdog |
+| The newest claim is of a later epoch | A real guest that runs, and that no agent pings | [Only a fence brings that about](false-fences.md) |
 | Any other exception | Any | See below |
 
 The last row was the dangerous one, since it needs no evidence at all. For a guest that has run, these can still reach it: an answer from QEMU that is

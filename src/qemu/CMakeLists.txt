@@ -10,6 +10,7 @@ baton_library(baton_qemu_probe
 baton_library(baton_qemu
   SOURCES device_port.cc dirty_estimate.cc flush_ahead.cc memory_digest.cc name_check.cc power_off_note.cc receiver.cc
           sender.cc vm_loop.cc whole_vm.cc
+          claims/claim_watch.cc
           machine/command_line.cc machine/console.cc machine/disks.cc machine/flush_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
   USES baton_handover baton_log baton_messages baton_qemu_probe baton_storage_folder xxhash protobuf::libprotobuf)

@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "base/log.h"
 #include "base/scheduling.h"
 #include "hypervisor/available_memory.h"
 #include "hypervisor/handover/failure.h"
@@ -55,6 +56,7 @@ void VmLoop::serve() {
     }
     if (devices_) devices_->after_commands();
     handover_.on_time();
+    follow_claim();
     if (devices_) device_port_->on_wake(poller_, *devices_);
     if (!sender_ || !own_window_) continue;
     if (handover_.source()->tracking()) release_window_at_ = now() + kKeepWindowFor;
@@ -70,6 +72,7 @@ void VmLoop::sleep() {
   agent_.watch(poller_);
   if (machine_) machine_->watch(poller_);
   if (sender_) sender_->watch(poller_);
+  if (sender_) claim_watch_.watch(poller_);
   if (receiver_) receiver_->watch(poller_);
   if (devices_) devices_->watch(poller_, handover_);
   if (devices_) device_port_->watch(poller_);
@@ -96,14 +99,34 @@ bool VmLoop::serve_agent() {
   if (agent_.take_successor()) handover_.on_new_agent();
   for (vm::Command command; agent_.take(command);) {
     if (command.has_die()) std::raise(SIGKILL);
+    if (command.has_ping()) claim_watch_.rest(now());
     // The answer waits for QEMU's; see starting().
     if (command.has_ping() && receiver_) machine_->monitor().post({.name = "query-status"});
     if (command.has_stand_down() && sender_) machine_->stop_insisting();
     command.has_ping() && sender_ ? ping_qemu(command) : handover_.on_command(command);
   }
   if (!agent_.take_loss()) return true;
+  claim_watch_.on_agent_lost(now());
   if (handover_.standing().arrived_by() != 0) machine_->stop_insisting();
   return handover_.on_agent_lost();
+}
+
+void VmLoop::follow_claim() {
+  const handover::Source* source = handover_.source();
+  const vm::Standing& standing = handover_.standing();
+  if (!source || source->given_up() || standing.suspended()) claim_watch_.rest(now());
+  const std::optional<claims::Claim> newest = claim_watch_.advance(now(), ClusterId{standing.identity().cluster_id()});
+  const ClaimVerdict verdict = newest ? judge(*newest, standing, source->newest_attempt()) : ClaimVerdict::kRunOn;
+  if (verdict == ClaimVerdict::kRunOn) return;
+  const std::string why = "this host has been fenced, and host " + newest->holders(0).host() + " has claimed the VM";
+  log::warning(verdict == ClaimVerdict::kEnd ? "process_ended" : "copy_suspended", {{"detail", why}});
+  if (verdict == ClaimVerdict::kEnd) throw std::runtime_error(why);
+  vm::Command suspend;
+  suspend.set_suspend(true);
+  handover_.on_command(suspend);
+  vm::Event event;
+  *event.mutable_running() = standing;
+  handover_.tell(0, std::move(event));
 }
 
 // The monitor has room for only a few commands, however many agents come and go while QEMU hangs.

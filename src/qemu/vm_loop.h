@@ -5,6 +5,7 @@
 
 #include "hypervisor/handover/handover.h"
 #include "hypervisor/ipc/agent_link.h"
+#include "qemu/claims/claim_watch.h"
 #include "qemu/device_port.h"
 #include "qemu/receiver.h"
 #include "qemu/sender.h"
@@ -35,6 +36,7 @@ class VmLoop final : private handover::Backend {
   void sleep();
   void set_priority();
   bool serve_agent();
+  void follow_claim();
   void ping_qemu(const vm::Command& ping);
   void make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised, bool incoming);
   void make_senders();
@@ -61,6 +63,7 @@ class VmLoop final : private handover::Backend {
   std::unique_ptr<WholeReceiver> whole_receiver_;
   std::unique_ptr<WholeSender> whole_sender_;
   handover::Handover handover_{*this};
+  ClaimWatch claim_watch_{arguments_.image_dir.parent_path(), arguments_.vm};
   bool in_pause_ = false;
   bool pinging_qemu_ = false;
   Time release_window_at_ = kNever;

@@ -87,6 +87,11 @@ void Claimant::record_no_grant(const Holder& destination) {
   ends_to_write_.push_back({destination, end});
 }
 
+void Claimant::on_overtaken() {
+  newest_.Clear();
+  start_over();
+}
+
 void Claimant::on_process_ended() {
   record_end({});
   if (!std::exchange(adopted_, false)) return;

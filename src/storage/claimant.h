@@ -50,6 +50,8 @@ class Claimant {
   void record_end(const claims::End& end);
   // A destination that this host's claim may name will never get its grant. That is its end, whatever its host says.
   void record_no_grant(const claims::Holder& destination);
+  // The process has read a claim that leaves it out, so the one that this host remembers is not the newest.
+  void on_overtaken();
   // The process has exited, or will never be launched. That may be an adopted one that never said what it was.
   void on_process_ended();
   // Other hosts' ends that the record carries. Each stays true whatever the store loses, since no token is used twice.

@@ -4,7 +4,7 @@ add_custom_command(OUTPUT kernel.elf DEPENDS guest.cc
                            -fno-asynchronous-unwind-tables -Wl,-N,-Ttext=0x100000,--build-id=none,--no-warn-rwx-segments
                            -o kernel.elf ${CMAKE_CURRENT_SOURCE_DIR}/guest.cc)
 
-baton_test(qemu_test SOURCES kernel.elf confinement_test.cc dirty_estimate_test.cc flush_times_test.cc nic_test.cc
+baton_test(qemu_test SOURCES kernel.elf claim_watch_test.cc confinement_test.cc dirty_estimate_test.cc flush_times_test.cc nic_test.cc
                              qemu_host.cc qemu_test.cc
            USES baton_qemu sim_test_hosts)
 target_compile_definitions(qemu_test PRIVATE BATON_QEMU_PROGRAM="$<TARGET_FILE:baton-qemu>"

@@ -109,6 +109,9 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
   if (event.has_never_ran() || event.has_powered_off()) return on_guest_gone(event, actions);
   if (event.has_found() || event.has_running()) {
     if (event.has_found()) on_found(now, event.found(), actions);
+    // A real guest's process suspends it of its own accord; see qemu/claims/claim_watch.h.
+    if (runs() && !standing_.suspended() && (event.found().suspended() || event.running().suspended()))
+      claim_.on_overtaken();
     renounced_ = std::max(renounced_, standing_.gave_up_to());
     standing_ = event.has_found() ? event.found() : event.running();
     process_ = Process::kHeld;

@@ -1,0 +1,76 @@
+// The thread owns all that it uses, and is polled.
+#include "qemu/claims/claim_watch.h"
+
+#include <thread>
+
+#include "storage/claim_files.h"
+#include "storage/folder/folder.h"
+
+namespace baton::qemu {
+namespace {
+
+// An agent pings with its heartbeats, so only while it has a controller. In a large fleet they can be 10 s apart.
+constexpr Duration kPingLasts = 12s;
+constexpr Duration kReadEvery = 1s;
+constexpr Duration kLookForAnswerEvery = 100ms;
+
+}  // namespace
+
+ClaimVerdict judge(const claims::Claim& newest, const vm::Standing& process, uint64_t newest_attempt) {
+  const vm::Identity& identity = process.identity();
+  ClaimVerdict verdict = ClaimVerdict::kSuspend;
+  for (const claims::Holder& holder : newest.holders()) {
+    if (holder.vm_id() != identity.vm_id()) continue;
+    // A destination may claim a guest and never run it, and the source then takes the next claim.
+    const bool was_its_destination =
+        holder.epoch() == process.epoch() + 1 && holder.arrived_by() != 0 && holder.arrived_by() <= newest_attempt;
+    if (was_its_destination) return ClaimVerdict::kRunOn;
+    if (holder.lineage() != identity.lineage()) continue;
+    if (holder.first_token() == identity.first_token() || holder.epoch() < process.epoch()) return ClaimVerdict::kRunOn;
+    if (holder.epoch() > process.epoch()) verdict = ClaimVerdict::kEnd;
+  }
+  return verdict;
+}
+
+void ClaimWatch::rest(Time now) {
+  read_at_ = now + kPingLasts;
+  is_outdated_ = true;
+}
+
+void ClaimWatch::watch(hypervisor::Poller& poller) const {
+  poller.wake_by(reading_.valid() ? Time::clock::now() + kLookForAnswerEvery : read_at_);
+}
+
+std::optional<claims::Claim> ClaimWatch::advance(Time now, const ClusterId& cluster) {
+  if (reading_.valid()) {
+    if (reading_.wait_for(0s) != std::future_status::ready) return std::nullopt;
+    Reading reading = reading_.get();
+    known_ = reading.number;
+    return is_outdated_ ? std::nullopt : std::move(reading.claim);
+  }
+  if (now < read_at_) return std::nullopt;
+  read_at_ = now + kReadEvery;
+  is_outdated_ = false;
+  std::packaged_task<Reading()> read([root = storage_, folder = storage::claims_folder(vm_), cluster, known = known_] {
+    try {
+      const storage::Folder storage(root);
+      storage.require(cluster);
+      const uint64_t number = storage.newest(folder, known);
+      claims::Claim claim;
+      if (!storage::from_text(storage.read(storage::numbered(folder, number)).value_or(""), claim)) return Reading{};
+      return Reading{number, std::move(claim)};
+    } catch (const std::runtime_error&) {
+      return Reading{};
+    }
+  });
+  std::future<Reading> reading = read.get_future();
+  try {
+    std::thread(std::move(read)).detach();
+    reading_ = std::move(reading);
+  } catch (const std::system_error&) {
+    return std::nullopt;
+  }
+  return std::nullopt;
+}
+
+}  // namespace baton::qemu
