@@ -13,6 +13,9 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [what-ends-a-guests-process](what-ends-a-guests-process.md), [what-orders-a-vms-end](what-orders-a-vms-end.md), [what-cuts-power](what-cuts-power.md) and
   [what-opens-a-disk](what-opens-a-disk.md): every such place, and why its evidence cannot be stale
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
+- [marking-before-confirming](marking-before-confirming.md): why a simulated guest's write waits for the shared storage
+- [false-fences](false-fences.md): how a real guest with no agent learns that it has been replaced
+- [ending-a-rollouts-command](ending-a-rollouts-command.md): when the worker and its watchdogs are all killed
 - [what-was-taken-from-the-refused-work](what-was-taken-from-the-refused-work.md): fixes without the features that they came with
 
 **The drain**

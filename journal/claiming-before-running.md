@@ -32,6 +32,10 @@ A later look for a fix found none. Take two runs in which the destination dies: 
 The source, the storage and the store can hold the same in both, since a frame leaves no trace on them. Resuming is right in the first, and takes back what a
 client has seen in the second. Writing a second mark, or comparing the disks, only moves that moment. `GivenUpGuest.ResumesIfItsDestinationDied…` is expected to fail.
 
+A second look tried to break that argument, and could not. The source has one decision to make from what it sees, and `DEATH_MEANS_NEVER_RAN` in the model is the other one: it runs the guest twice.
+Sending the destination's first frames and writes through the source would let the source know. But the guest must one day do without its source, and a death just after that is the same again.
+Any such scheme shifts the moment from which the destination's death costs the memory by about one write to the storage, and a death a moment later costs it anyway.
+
 Nor would it help to resume without a claim while the storage is away. QEMU has let go of the disks by then, and
 [must read them again](bugs/guest-runs-on-a-disk-that-failed-to-activate.md) before a guest with a qcow2 disk can run on either host.
 

@@ -8,17 +8,17 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | **Double runs and lost data** | | |
 | A real guest reboots if its destination dies before the grant | Fixed; open between the claim and the run | [claiming-before-running](claiming-before-running.md) |
 | A VM on an agent of 0.1.0 has no claim | Impossible | That program leaves no evidence outside the record |
-| A copy whose claim is refused runs on | Fixed once its agent reads the claim; otherwise impossible | [It is paused](bugs/refused-copy-runs-on.md), but [not with no agent](bugs/falsely-fenced-guest-writes-its-disk.md) |
+| A copy whose claim is refused runs on | Fixed | [It is paused](bugs/refused-copy-runs-on.md), and a real guest [needs no agent for that](false-fences.md) |
 | A rollback revives a corrected adoption | Impossible | The correction is a change since the backup. Claims prevent the double run |
-| An unseen rollback starts an old journal | Fixed by a refusal, unless no write was marked | [Marks](bugs/unseen-rollback-starts-an-old-journal.md) |
+| An unseen rollback starts an old journal | Fixed by a refusal | [Marks](marking-before-confirming.md) |
 | With repeated epochs, a hidden paused copy resumes | Fixed for processes that began after the upgrade | [First tokens](bugs/hidden-paused-copy-resumes.md) |
 | Zeros pass for the torn end of a lone member's log | Fixed | [Within the log](bugs/store-of-one-cuts-its-log.md), and [at its end](bugs/zeros-end-a-lone-members-log.md) |
 | The store's checks miss a bad erasure or a lost write | Two ways fixed, and two open | [A short copy](bugs/short-copy-passes-a-disk-that-missed-the-commit.md), [an unchecked disk](bugs/paused-supervisors-disk-founds-without-a-write.md), [a lagging member](bugs/lagging-member-answers-from-a-bad-copy.md) |
 | Controllers of 0.1.0 displace a put; old damage gets a checksum | Impossible | Those are the old programs' writes, which have no checksum |
 | **A VM or host is ended or stranded** | | |
-| A sound host is cut in a slow reboot, or with its agent down | Fixed; impossible after a crash | [It looks hung](bugs/slow-boot-after-a-crash-is-cut.md) |
-| A lone host without controllers and storage is cut | Fixed while it answers peers; otherwise impossible | [Dialling it](bugs/host-without-controllers-and-storage-is-cut.md) |
-| A mount that fails near the pause holds writes | Open | `ClaimedHandover.AVmThatArrivesAsItsMountFails…` |
+| A sound host is cut in a slow reboot, or with its agent down | Fixed. After a crash the cut cannot be avoided, and no power is restored, by choice | [It looks hung](bugs/slow-boot-after-a-crash-is-cut.md) |
+| A lone host without controllers and storage is cut | Fixed while it answers peers; otherwise impossible behind an outlet, and not built for a BMC | [Dialling it](bugs/host-without-controllers-and-storage-is-cut.md) |
+| A mount that fails near the pause holds writes | Now the rule, since [a write needs its mark](marking-before-confirming.md) | `ClaimedHandover.AVmThatArrivesAsItsMountFails…` |
 | Failing migrations do not halt a rollout | Fixed | `RolloutTest.ItHaltsOnceMigrationsKeepFailing…` |
 | A lost pause strands a busy guest | Open; several fixes failed | [The attempts](bugs/lost-pause-strands-a-busy-guest.md) |
 | Over 0.1% of convergent migrations are aborted | Open; not measured again | `tests/study` |

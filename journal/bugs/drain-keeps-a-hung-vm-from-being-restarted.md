@@ -10,7 +10,10 @@ and `vm delete` never finished. Found by an independent test of the operator's t
 - `vm restart` is accepted once the migration is cancelled or cleaning up. `--elsewhere` is still refused, since no VM is given to another host while it has a migration.
 - For `vm delete`, the planner withdraws an attempt that is not armed, and lets go of the VM without waiting for its source. The migration fails once the process is gone.
 
-**What is left.** A process that hangs between sending its last state and giving the VM up needs `migration cancel` and `vm restart` before `vm delete`. A deletion that comes first waits until
-the process answers or is killed by hand, since the destination may yet get its grant. `vm-that-hangs-in-its-pause-cannot-be-deleted` shows that, and is expected to fail. The deletion would have to reach the host while the attempt is open, which was not built. Under an agent of 0.2.0, any deletion of a hung VM in an attempt waits.
+**A hang in the pause.** A process that hung between sending its last state and giving the VM up still held the attempt open, and a deletion with it (`vm-that-hangs-in-its-pause-cannot-be-deleted`).
+If it was restarted while its destination was down, the VM stayed in doubt. We first meant to carry the deletion to the host while the attempt is open, which would have mended only the first.
+Both came from asking the process for a promise that its agent can give: every grant goes through the agent that began the attempt. So that agent now closes the record once the process
+is gone or has stopped answering, and writes the destination's end, which the next start needs. A process that wakes and says that it gave up is told to resume. `NEW_AGENT_GRANTS` in `tests/spin/handover.pml` shows what this rests on.
+If the agent has restarted too, the destination must still refuse.
 
-**Tests.** The script of this name, and `drain-keeps-a-hung-vm-from-being-deleted`.
+**Tests.** The script of this name, `drain-keeps-a-hung-vm-from-being-deleted`, `hung-vm-stays-in-doubt-without-its-destination` and `SourceWithoutItsProcess.*`.

@@ -10,4 +10,8 @@ A frozen host's kernel may accept the connection, but the handshake never ends. 
 **What is left** cannot be told from a hang: a host that reads "on", and from which no packet arrives on any network; or one whose agent is dead and whose storage is gone.
 Never cutting would leave the VMs of every hung host down. `--max-cuts 0` makes that choice.
 
-**Test.** `host-without-controllers-and-storage-is-cut`. `test_a_frozen_host_is_powered_off…` shows that a hung host is still cut.
+**A second look.** Behind an outlet that is sound: in both runs the controllers hear nothing and read "on", for any length of time. Behind a BMC that has a network of its own it is not.
+The host could reset the BMC's watchdog, and a controller read that. It was not built, since it needs an IPMI device in the host, which no test has. It would keep the memory of guests that can reach
+neither clients nor disks, and leave them down until an operator came.
+
+**Test.** `host-without-controllers-and-storage-is-cut`. `test_a_frozen_host_is_powered_off…` shows that a hung host is still cut. `test_a_host_whose_guest_runs_is_left_on…` is expected to fail.

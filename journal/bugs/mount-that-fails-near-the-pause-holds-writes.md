@@ -12,4 +12,4 @@ It gives up the rule that the storage hears of each step before the store does. 
 It was not built. The destination could mark none of the writes that it then confirmed, so it would trade a wait for [writes that an unseen rollback can lose](unseen-rollback-starts-an-old-journal.md).
 With no word from the source, as in the test, no fix is safe: `CONFIRMS_BEFORE_CLAIMING` in `tests/spin/claims.pml` loses a write.
 
-**Test.** `ClaimedHandover.AVmThatArrivesAsItsMountFailsConfirmsWrites`, which is expected to fail.
+**Now.** No simulated VM [confirms a write](../marking-before-confirming.md) on a failed mount, so this is the rule. `ClaimedHandover.AVmThatArrivesAsItsMountFails…` checks that its writes are taken afterwards.

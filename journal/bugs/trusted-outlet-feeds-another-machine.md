@@ -8,4 +8,7 @@ Only a cut tells them apart, and that is the harm to be avoided.
 **Considered.** To ask for the operator's word again after each boot would end unattended fencing at the first rollout, and still miss a machine with two power
 supplies, which is recabled while it runs. An outlet that is given to two hosts is already refused.
 
+**A second look** found only ways that need more than the fence agents give. An outlet's meter could be compared with a load that the host puts on itself, but no standard agent reads one.
+A trial cut of an empty host would prove the outlet, and when it is wrong, is the very harm. A BMC, which names its machine, does not have the problem.
+
 **Test.** `test_an_outlet_that_feeds_another_machine_is_not_cut`, in `tests/fencing/test_wrong_cuts.py`, is expected to fail.

@@ -12,13 +12,10 @@ This had been written down as a limit.
 | Confirm a write only once its mark is stored | Guests would wait whenever the storage is down |
 | **Mark the journal's length just after each write** | Small, and it refuses only a journal that did lose writes |
 
-**Fix.** `storage/journal_marks.h`. A host that is given a shorter journal starts nothing, and the VM is `missing` until an operator recovers it.
+**Fix.** `storage/journal_mark.h`. A host that is given a shorter journal starts nothing, and the VM is `missing` until an operator recovers it.
 An independent test showed that this missed a rollback to before a restore (`rollback-across-a-restore-starts-an-old-journal`). A lineage's first write now marks the last few as superseded.
 
-**What is left.** The writes are not brought back. Nothing shows the loss if the host died before it marked any of them: within a millisecond or so, or during
-an outage of the storage. Marks are not synced. An agent of 0.2.0 neither writes nor reads them.
-`unseen-rollback-loses-an-unmarked-write` shows that loss, and is expected to fail. Every disk then holds what it would had the write never been made,
-so no rule at the start can tell. Only the third option would, and a running VM is promised to confirm writes while the storage is down.
+**What was left.** Nothing showed the loss if the host died before it marked any of the writes. So [the third option](../marking-before-confirming.md) was taken after all.
 
 **Test.** The script of this name, and `ClaimedHandover.NoVmStartsFromAJournalThatIsShorterThanItsMark`.
 `most-voters-miss-a-migration` required its VM to start by itself without a confirmed write. It now accepts that loss with `vm recover` first.

@@ -45,6 +45,7 @@ class Process final : public std::enable_shared_from_this<Process>, private hand
 
   uint64_t inputs() const { return guest_ ? snapshot().sequence : 0; }
   uint64_t vm_id() const { return vm_id_; }
+  uint64_t epoch() const { return epoch_; }
   State state() const;
   // The attempt that it is sending or receiving, or has given up to; otherwise 0.
   AttemptNumber attempt() const { return AttemptNumber{handover_.attempt()}; }

@@ -79,6 +79,16 @@ TEST(ClaimedHandover, NoVmStartsFromAJournalThatIsShorterThanItsMark) {
   EXPECT_EQ(start_beside("0-0", "length: 1   "), "store START_FAILED");
 }
 
+TEST(ClaimedHandover, ACopyThatHasSuspendedItselfIsNotResumedOnARememberedClaim) {
+  Script host{"a", /*adopted=*/true};
+  host.vm("found { epoch: 5 }");
+  host.record_is("owner: 'a' epoch: 5");
+  const storage::ScriptedHost b{host.files(), {.name = "b"}};
+  host.files()["vms/vm/2"] = "holders { host: 'b' run: 1 registration: 1 token: 7 epoch: 2 lineage: 9 }";
+  EXPECT_THAT(host.vm("running { epoch: 5 suspended: true }"), ElementsAre("store STOPPED"));
+  EXPECT_THAT(host.custody().claim_obstacle().why(), HasSubstr("host b holds the claim"));
+}
+
 TEST(ClaimedHandover, AnAdoptedVmWithNoClaimGetsOneBeforeItConfirmsAWrite) {
   Script host{"a", /*adopted=*/true};
   host.storage().hung = true;
@@ -219,8 +229,7 @@ TEST(ClaimedHandover, ACopyIsNotSuspendedForAClaimFromItsOwnPast) {
   }
 }
 
-// Expected to fail: the bug is open, and among the README's known issues.
-TEST(ClaimedHandover, AVmThatArrivesAsItsMountFailsConfirmsWrites) {
+TEST(ClaimedHandover, AVmThatArrivesAsItsMountFailsHasItsWritesTakenOnceThatIsMended) {
   Script host{"b"};
   reach_prepared(host);
   host.peer("grant { step: 9 digest: 42 }");
@@ -228,7 +237,9 @@ TEST(ClaimedHandover, AVmThatArrivesAsItsMountFailsConfirmsWrites) {
   host.vm("append { epoch: 6 }");
   host.wait(10s);
   // The journal takes its writes only once the record names it.
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(host.wait(20s), testing::Contains("store CLAIM")), "store CLAIM");
+  EXPECT_THAT(host.wait(20s), IsEmpty());
+  EXPECT_THAT(storage_returns(host), ElementsAre("store CLAIM"));
+  EXPECT_THAT(host.record_is("owner: 'b' epoch: 6"), ElementsAre("journal"));
 }
 
 }  // namespace

@@ -63,6 +63,17 @@ TEST_F(Journal, OnlyWhatTheJournalLacksIsSentAgain) {
   EXPECT_EQ(rest.to(), 5);
 }
 
+TEST_F(Journal, AnEntryNeedsAMarkWhileItHoldsAWriteThatIsNotConfirmed) {
+  write(1);
+  const wire::Input checkpoint = make_input(wire::Input::CHECKPOINT, 0, 1);
+  rules.add(fold, checkpoint);
+  writer.on_input(checkpoint, now);
+  EXPECT_FALSE(send().needs_no_mark());
+  answer(1);
+  EXPECT_TRUE(send().needs_no_mark());
+  EXPECT_FALSE(JournalWriter(fold, 4, 1, now).compacting_entry().needs_no_mark()) << "it has arrived with that input";
+}
+
 TEST_F(Journal, AnAnswerForAnotherOwnerOrEpochConfirmsNothing) {
   write(1);
   send();

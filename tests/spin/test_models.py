@@ -56,7 +56,8 @@ def test_handover_keeps_one_copy_and_always_settles(search, attempts, faults, cy
 
 
 @pytest.mark.parametrize(
-    "shortcut", ["RESUME_ON_TIMEOUT", "TRUST_THE_OWNER", "CONTROLLER_CLOSES", "ATTEMPT_SURVIVES_RESTART", "NEW_AGENT_GRANTS"]
+    "shortcut",
+    ["RESUME_ON_TIMEOUT", "TRUST_THE_OWNER", "CONTROLLER_CLOSES", "ATTEMPT_SURVIVES_RESTART", "NEW_AGENT_GRANTS"],
 )
 def test_each_forbidden_shortcut_runs_two_copies(search, shortcut):
     result = search("handover", shortcut, "ONLY_COUNT_COPIES", "ATTEMPTS=1", cycles=False)

@@ -3,6 +3,7 @@
 
 #include "baton/model.pb.h"
 #include "control/state/keys.h"
+#include "storage/journal_mark.h"
 
 namespace baton::simulator {
 
@@ -10,6 +11,7 @@ void JournalChecker::on_run(const Place& place, const model::Snapshot& state, st
   if (from == "resume") return;
   const Inputs inputs{state.sequence, state.history};
   copies_[place] = {.applied = inputs, .confirmed = inputs};
+  if (from != "migration") check_against_mark(place, inputs.sequence);
   if (from == "migration" || includes(inputs, owed_[place.vm])) return;
   // The name may have been given out again while this process's host was unknown to the store.
   const auto record = world_.records.vms.find(place.vm.value);
@@ -17,6 +19,24 @@ void JournalChecker::on_run(const Place& place, const model::Snapshot& state, st
   if (record != world_.records.vms.end() && record->second.id() != vm_id) return;
   world_.log.violate("promise 7", "{} starts {} without some of the {} inputs that it confirmed", place.host.value,
                      place.vm.value, owed_[place.vm].sequence);
+}
+
+// The store may have gone back again since it ordered this start, and its record then says nothing of it.
+void JournalChecker::check_against_mark(const Place& place, uint64_t sequence) {
+  const cluster::VmRecord* record = record_of(place);
+  const uint64_t confirmed = record ? confirmed_under_[storage::MarkFiles(place.vm, *record).mark] : 0;
+  if (sequence >= confirmed) return;
+  world_.log.violate("promise 6",
+                     "{} starts {} with {} inputs of the {} that it confirmed, and nobody has accepted that",
+                     place.host.value, place.vm.value, sequence, confirmed);
+}
+
+const cluster::VmRecord* JournalChecker::record_of(const Place& place) const {
+  const auto record = world_.records.vms.find(place.vm.value);
+  const model::Process* process = world_.host(place.host).vms().find(place.vm);
+  const bool is_its_own = record != world_.records.vms.end() && process && place.host.is(record->second.owner()) &&
+                          record->second.id() == process->vm_id() && record->second.epoch() == process->epoch();
+  return is_its_own ? &record->second : nullptr;
 }
 
 void JournalChecker::on_input(const Place& place, const model::Snapshot& after) {
@@ -37,6 +57,9 @@ void JournalChecker::on_confirmed(const Place& place, uint64_t sequence) {
   const auto record = world_.records.vms.find(place.vm.value);
   if (record == world_.records.vms.end() || !place.host.is(record->second.owner())) return;
   if (sequence > owed_[place.vm].sequence) owed_[place.vm] = confirmed;
+  if (!record_of(place)) return;
+  uint64_t& most = confirmed_under_[storage::MarkFiles(place.vm, record->second).mark];
+  most = std::max(most, sequence);
 }
 
 void JournalChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {

@@ -1,6 +1,6 @@
 // Promise 7 for journals, whatever the store has lost: a journal only ever grows, one that was set aside is not written
 // again, and a VM that starts from its journal has all that it confirmed. That includes what an adopted copy confirmed
-// before it was adopted.
+// before it was adopted, and what a store that has gone back has lost, unless an operator has accepted that.
 #pragma once
 
 #include "tests/simulator/world/world.h"
@@ -32,6 +32,9 @@ class JournalChecker final : public Witness {
   void on_journal(const std::string& journal, const journal::Entry* entry) override;
   void on_disks_swapped() override;
 
+  void check_against_mark(const Place& place, uint64_t sequence);
+  // Null unless it names the process.
+  const cluster::VmRecord* record_of(const Place& place) const;
   void note_end(const std::string& journal, const journal::Entry& entry);
   Inputs cut_back(Inputs inputs, uint64_t sequence) const;
   bool includes(Inputs longer, Inputs shorter) const;
@@ -44,6 +47,8 @@ class JournalChecker final : public Witness {
   std::map<std::string, Inputs> ends_;
   // What the VM must have whenever it starts. Only lost writes and an operator's word lower it.
   std::map<VmName, Inputs> owed_;
+  // How many inputs were confirmed under each mark. Nothing lowers it, since an operator's word begins another mark.
+  std::map<std::string, uint64_t> confirmed_under_;
 };
 
 }  // namespace baton::simulator

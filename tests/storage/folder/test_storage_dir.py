@@ -99,7 +99,8 @@ def test_a_full_storage_stops_no_guest_and_all_goes_on_once_it_has_room(cluster,
         cluster.run("vm", "create", "new", *SMALL, "--no-wait")
         assert "No space left" in cluster.await_state("vm", "new", "FAILED")["waiting_for"]
         assert "No space left" in cluster.run("migration", "explain", "db").stdout
-        assert cluster.ask_guest("host-0", "db", "write 1 111") == "ok"
+        assert '"running"' in cluster.ask_guest("host-0", "db", "stat")
+        assert cluster.ask_guest("host-0", "db", "write 1 111", within_s=1) is None
 
         (storage / "filler").unlink()
         cluster.await_state("vm", "new", "RUNNING")

@@ -35,10 +35,12 @@ def a_pause_does_not_begin(c):
     with server_hung():
         c.run("migrate", "db", "--to", "host-1", "--no-wait")
         assert wait(lambda: c.log("host-0", "shared storage") or c.log("host-1", "shared storage"), PATIENCE_S)
-        assert c.guest("host-0/run", "db", "write 2 1", PATIENCE_S) == "ok"
+        assert c.guest("host-0/run", "db", "write 2 1") != "ok", "it confirmed a write that has no mark"
+        assert c.runners("db") == ["host-0"]
         assert Path(c.points, "source-paused").exists(), "it paused"
         Path(c.points, "source-paused").unlink()
     await_runner(c, "host-1")
+    assert wait(lambda: c.serves("db", 2, 1), PATIENCE_S)
 
 
 def a_pause_ends_on_the_destination(c):

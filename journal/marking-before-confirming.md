@@ -1,0 +1,40 @@
+# A simulated guest confirms a write only once it is marked
+
+## The problem
+
+A [mark](bugs/unseen-rollback-starts-an-old-journal.md) on the shared storage shows that a store has gone back. It was written just after the guest had confirmed the write,
+and not synced, because a running VM was promised to confirm writes while the storage is down. That left two ways to lose a write silently:
+
+- The host dies before any mark lands, as in an outage of the storage (`unseen-rollback-loses-an-unmarked-write`). Every disk then holds what it would had the write never been made.
+- A write of the mark hangs, the VM moves on, and the old mark lands on a newer one (`LateMark.ThatWasAlreadyOnItsWay…`).
+
+No rule at the start can end the first, so the promise had to go. No real guest could keep it either.
+
+## The rule
+
+A process hears that the store has a client's write only once the mark covers it. The agent holds the answer back, so a process of 0.3.0 obeys under a new agent. A write becomes visible
+in three ways, and each is marked first: the answer to an append; an arrival, which brings the source's unconfirmed writes; and a start, whose journal may end with writes that were never confirmed.
+
+| Form of the mark | Why not, or why |
+| --- | --- |
+| The number, overwritten in place and synced | The cheapest sync, but a late call lowers it |
+| A file for each process | A late call of the same process still lowers it, and a start would have to read back through the claims |
+| One log for each host, synced once for all its VMs | A host of `drain-2000` has about ten writes a second, so few would share a sync. A start would have to find every earlier host's log |
+| Mark and append at the same time | It saves a round trip, but a crash between the two looks like a rollback |
+| **The file's size, raised by writing its last byte** | Chosen. No order of calls lowers it. It grows by a byte for each input |
+
+Only the last was built. `ftruncate` would not do, since it also shortens.
+
+Regrowths, checkpoints and arrivals are inputs that no client sees, and a process says so of an entry that holds nothing else. So a guest with no clients costs the storage
+nothing, where it used to cost a write for each entry. The price is that a rollback which loses only such inputs is no longer noticed. At most half of an agent's calls to the storage are marks,
+so that a paused guest's claim does not queue behind them.
+
+## What it costs
+
+COST
+
+## What changed in the tests
+
+`unseen-rollback-loses-an-unmarked-write` required its write to be confirmed while the storage was read-only. It now fails if a write that was confirmed is missing.
+`test_one_mount_fails.py` and `ClaimedHandover.AVmThatArrivesAsItsMountFails…` required writes on a failed mount, and now require that they wait and are kept.
+The simulator's `JournalChecker` used to forgive every write when the store's disks were swapped. It now requires that no journal starts shorter than it was confirmed to be, unless an operator has accepted the loss.
