@@ -12,6 +12,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [known-failures](known-failures.md): how each failure that was known at 0.2.0 stands
 - [what-ends-a-guests-process](what-ends-a-guests-process.md), [what-orders-a-vms-end](what-orders-a-vms-end.md), [what-cuts-power](what-cuts-power.md) and
   [what-opens-a-disk](what-opens-a-disk.md): every such place, and why its evidence cannot be stale
+- [what-a-guest-needs-of-its-network](what-a-guest-needs-of-its-network.md): MTUs and offloads as levels that placement compares, and taps that stay on their bridge
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
 - [marking-before-confirming](marking-before-confirming.md): why a simulated guest's write waits for the shared storage
 - [false-fences](false-fences.md): how a real guest with no agent learns that it has been replaced
@@ -35,6 +36,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
 - [placement-by-resources](placement-by-resources.md) and [packing-devices](packing-devices.md): finding room in a full fleet, and making it
 - [avoiding-hosts](avoiding-hosts.md): what one VM learns of a host serves the others
+- [one-condition](one-condition.md): one answer to whether a VM is down, one list of what keeps it from moving, and whose fault a failed start is
 - [rollouts](rollouts.md): maintaining a fleet with a record for each host, and leases for workers
 - [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
 - [time-left](time-left.md): what a drain's forecast rests on, and how far off it was
@@ -55,6 +57,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [backends](backends.md): typed settings against opaque ones, the test hook, and the journal
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
 - [against-virsh](against-virsh.md): real guests against their targets and `virsh migrate`, and where a blackout goes
+- [comparing-memory-under-kvm](comparing-memory-under-kvm.md): hashing before KVM writes to an arriving guest, and naming the pages that differ
 - [qemu-process](qemu-process.md): real guests: carrying QEMU's stream, undoing a pause, keeping a disk whole, and what is left to do
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
@@ -70,6 +73,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [store-client](store-client.md) and [rebuilding-store-members](rebuilding-store-members.md): living with etcd 3.4
 - [a-checksum-on-every-value](a-checksum-on-every-value.md), [the-supervisor-does-all-upkeep](the-supervisor-does-all-upkeep.md) and
   [revocations-on-the-controllers-disk](revocations-on-the-controllers-disk.md): three rules in place of guesses about the store
+- [guarding-a-members-database](guarding-a-members-database.md): the kernel ends an etcd that is sent a database, against keeping that in memory
 - [restoring-the-store](restoring-the-store.md): generations and a majority of the hosts, against a census of them all
 
 **Finding out**
