@@ -31,10 +31,23 @@ so that a paused guest's claim does not queue behind them.
 
 ## What it costs
 
-COST
+One client wrote 500 times to one guest, on a local cluster whose storage is ext4. The versions alternated, at a load of about 100 on 32 cores, so these show the size of the cost and no more.
+
+| For each write, three runs | 0.3.0 | Now |
+| --- | --- | --- |
+| Processor time of `baton-disk`, in µs | 187, 166, 186 | 339, 384, 357 |
+| Median wait, in ms | 8.1, 7.9, 7.9 | 9.4, 10.4, 9.7 |
+
+The clients of `drain-2000` write 1,070 times a second, so that comes to a fifth of a core, before the entries that are no longer marked. The drain itself has not been timed.
+Growing a file costs little more than overwriting it: a write and a sync took 72 to 117 µs of processor time against 60 to 96.
+
+## What is left
+
+A mark says how long a journal is, and not what it holds. So a store that goes back unnoticed twice, the second time to the disk that it first left, can bring a journal that is long enough
+but ends with other writes, which had been stored and never confirmed. This comes from reading, and has no test.
 
 ## What changed in the tests
 
 `unseen-rollback-loses-an-unmarked-write` required its write to be confirmed while the storage was read-only. It now fails if a write that was confirmed is missing.
-`test_one_mount_fails.py` and `ClaimedHandover.AVmThatArrivesAsItsMountFails…` required writes on a failed mount, and now require that they wait and are kept.
+`test_one_mount_fails.py`, `test_storage_dir.py`, `hung_server.py` and `ClaimedHandover.AVmThatArrivesAsItsMountFails…` required writes on a failed mount, and now require that they wait and are kept.
 The simulator's `JournalChecker` used to forgive every write when the store's disks were swapped. It now requires that no journal starts shorter than it was confirmed to be, unless an operator has accepted the loss.

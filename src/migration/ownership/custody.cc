@@ -119,6 +119,7 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
     trouble_.clear();
     asked_to_describe_ = false;
   }
+  if (event.has_pong() || event.has_found()) unresponsive_ = false;
   if (event.has_identified()) identified_ = event.identified();
   if (event.has_described() && unrecorded_) description_ = event.described();
   if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());

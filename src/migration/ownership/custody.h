@@ -33,8 +33,8 @@ class Custody {
   void forget_record();
   void on_vm_event(Time now, const vm::Event& event, Actions& actions);
   void on_vm_exit(Time now, Actions& actions);
-  // The process has stopped answering pings, or answers again.
-  void set_unresponsive(bool unresponsive) { unresponsive_ = unresponsive; }
+  // The process has stopped answering pings. That holds until it answers one.
+  void on_unresponsive() { unresponsive_ = true; }
   // An operator's order. It does nothing unless that is this copy, and the records still do not account for it.
   void end_unrecorded(const cluster::Copy& copy, Actions& actions);
   // Call after any event, to this or to its source or destination, and at the time that it returns.
