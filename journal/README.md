@@ -12,6 +12,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [known-failures](known-failures.md): how each failure that was known at 0.2.0 stands
 - [what-ends-a-guests-process](what-ends-a-guests-process.md), [what-orders-a-vms-end](what-orders-a-vms-end.md), [what-cuts-power](what-cuts-power.md) and
   [what-opens-a-disk](what-opens-a-disk.md): every such place, and why its evidence cannot be stale
+- [retiring-old-programs](retiring-old-programs.md): how programs from before 0.3.0 are told and refused, and which known issues went with them
 - [what-a-guest-needs-of-its-network](what-a-guest-needs-of-its-network.md): MTUs and offloads as levels that placement compares, and taps that stay on their bridge
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
 - [marking-before-confirming](marking-before-confirming.md): why a simulated guest's write waits for the shared storage
@@ -74,6 +75,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [a-checksum-on-every-value](a-checksum-on-every-value.md), [the-supervisor-does-all-upkeep](the-supervisor-does-all-upkeep.md) and
   [revocations-on-the-controllers-disk](revocations-on-the-controllers-disk.md): three rules in place of guesses about the store
 - [guarding-a-members-database](guarding-a-members-database.md): the kernel ends an etcd that is sent a database, against keeping that in memory
+- [etcd-3.5](etcd-3.5.md): what differs from 3.4, and a power cut halfway through the upgrade
 - [restoring-the-store](restoring-the-store.md): generations and a majority of the hosts, against a census of them all
 
 **Finding out**
