@@ -19,7 +19,8 @@ The locks give exclusion, at every instant. Only an end to the old copy was miss
 | **The same, and it ends the guest if the claim is of a later epoch** | Chosen. It is what its agent does on hearing of the fence |
 
 An agent pings with its heartbeats, so only while it has a controller, and would hear of a fence. The reading begins at once if the agent dies, and otherwise 12 s after the last ping.
-It costs one guest a few look-ups and two small reads a second, and nothing in ordinary use.
+A reading is a few look-ups and two small reads, and none is made in ordinary use. They first came every second, which in an outage of the controllers is every guest of the zone.
+The rest between them now grows from 1 s to 30 s over eight minutes, with jitter.
 
 ## Why it ends no guest wrongly
 
@@ -30,7 +31,7 @@ It costs one guest a few look-ups and two small reads a second, and nothing in o
 
 ## What is left
 
-The guest runs for up to a second after the claim, or 13 s after its agent was cut off. On storage whose locks do not work, both copies can write for that long. A guest that can reach its
+The guest runs for up to one such rest after the claim, or for 13 s after its agent was cut off. On storage whose locks do not work, both copies can write for that long. A guest that can reach its
 disk but not the claims runs on, and so does one whose `baton-qemu` is of 0.3.0.
 
 ## The test

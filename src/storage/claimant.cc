@@ -82,7 +82,7 @@ void Claimant::record_end(const claims::End& end) {
 }
 
 void Claimant::record_no_grant(const Holder& destination) {
-  if (destination.token() == 0) return;
+  if (writes_no_claims(destination)) return;
   claims::End end;
   end.set_never_ran(true);
   ends_to_write_.push_back({destination, end});

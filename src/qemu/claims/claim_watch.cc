@@ -11,7 +11,10 @@ namespace {
 
 // An agent pings with its heartbeats, so only while it has a controller. In a large fleet they can be 10 s apart.
 constexpr Duration kPingLasts = 12s;
-constexpr Duration kReadEvery = 1s;
+// While the controllers are down, every guest of the zone reads. So the rests grow, as a share of the time so far.
+constexpr int kRestsInTheTimeSoFar = 16;
+constexpr Duration kShortestRest = 1s;
+constexpr Duration kLongestRest = 30s;
 constexpr Duration kLookForAnswerEvery = 100ms;
 
 }  // namespace
@@ -33,8 +36,18 @@ ClaimVerdict judge(const claims::Claim& newest, const vm::Standing& process, uin
 }
 
 void ClaimWatch::rest(Time now) {
-  read_at_ = now + kPingLasts;
+  first_read_at_ = read_at_ = now + kPingLasts;
   is_outdated_ = true;
+}
+
+void ClaimWatch::on_agent_lost(Time now) {
+  first_read_at_ = std::min(first_read_at_, now);
+  read_at_ = std::min(read_at_, now);
+}
+
+Duration ClaimWatch::rest_after_read(Time now) {
+  const Duration longest = std::clamp((now - first_read_at_) / kRestsInTheTimeSoFar, kShortestRest, kLongestRest);
+  return scaled(longest, std::uniform_real_distribution(0.5, 1.0)(random_));
 }
 
 void ClaimWatch::watch(hypervisor::Poller& poller) const {
@@ -49,7 +62,7 @@ std::optional<claims::Claim> ClaimWatch::advance(Time now, const ClusterId& clus
     return is_outdated_ ? std::nullopt : std::move(reading.claim);
   }
   if (now < read_at_) return std::nullopt;
-  read_at_ = now + kReadEvery;
+  read_at_ = now + rest_after_read(now);
   is_outdated_ = false;
   std::packaged_task<Reading()> read([root = storage_, folder = storage::claims_folder(vm_), cluster, known = known_] {
     try {

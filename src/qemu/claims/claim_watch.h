@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <future>
 #include <optional>
+#include <random>
 
 #include "base/ids.h"
 #include "baton/claims.pb.h"
@@ -33,7 +34,7 @@ class ClaimWatch {
 
   // Its agent has pinged it, or the guest does not run. Nothing that was read before counts.
   void rest(Time now);
-  void on_agent_lost(Time now) { read_at_ = std::min(read_at_, now); }
+  void on_agent_lost(Time now);
   void watch(hypervisor::Poller& poller) const;
   // Call it by then. Returns the newest claim, if that has just been read.
   std::optional<claims::Claim> advance(Time now, const ClusterId& cluster);
@@ -44,9 +45,13 @@ class ClaimWatch {
     std::optional<claims::Claim> claim;
   };
 
+  Duration rest_after_read(Time now);
+
   const std::filesystem::path storage_;
   const VmName vm_;
+  Time first_read_at_ = kNever;
   Time read_at_ = kNever;
+  std::minstd_rand random_{std::random_device{}()};
   uint64_t known_ = 0;
   // The storage may hang, so a thread does the reading, and no other begins until it is done.
   std::future<Reading> reading_;
