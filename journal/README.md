@@ -14,6 +14,10 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
   [what-opens-a-disk](what-opens-a-disk.md): every such place, and why its evidence cannot be stale
 - [retiring-old-programs](retiring-old-programs.md): how programs from before 0.3.0 are told and refused, and which known issues went with them
 - [what-a-guest-needs-of-its-network](what-a-guest-needs-of-its-network.md): MTUs and offloads as levels that placement compares, and taps that stay on their bridge
+- [refusals-that-name-their-cause](refusals-that-name-their-cause.md): agents that were turned away in silence, and lists and labels as people save them
+- [which-storage](which-storage.md): an id for each storage, and when a host may change it
+- [trusting-a-mount](trusting-a-mount.md): which mounts are refused, which are made safe, and a dead host's locks
+- [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, and one timing for each host
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
 - [marking-before-confirming](marking-before-confirming.md): why a simulated guest's write waits for the shared storage
 - [false-fences](false-fences.md): how a real guest with no agent learns that it has been replaced
