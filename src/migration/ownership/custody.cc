@@ -25,7 +25,10 @@ bool same_request(const cluster::Change& one, const cluster::Change& other) {
 }  // namespace
 
 Custody::Custody(const HostFacts& host, storage::Registry& registry, const VmName& vm, bool adopted)
-    : host_(host), claim_(registry, vm, adopted), process_(adopted ? Process::kSilent : Process::kNone) {}
+    : host_(host),
+      claim_(registry, vm, adopted),
+      process_(adopted ? Process::kSilent : Process::kNone),
+      journal_(registry, vm) {}
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
   if (view.revision() == view_.revision()) {
@@ -38,7 +41,7 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
   const bool new_epoch = view.record().epoch() != record().epoch();
   // A new VM of the same name may count its epochs and attempts from lower down.
   if (view.record().id() != record().id() && !has_process()) {
-    newest_epoch_started_ = joined_ = reinstated_ = 0;
+    newest_epoch_started_ = joined_ = withheld_ = reinstated_ = 0;
     checkpoints_deleted_ = false;
   }
   view_ = view;
@@ -75,6 +78,10 @@ void Custody::on_reply(Time now, const cluster::ChangeReply& reply) {
     claim_.on_journal(record(), reply.journal().empty() ? 0 : reply.journal().rbegin()->to());
 }
 
+void Custody::on_appended(const journal::Appended& appended, Actions& actions) {
+  if (has_process()) journal_.on_appended(appended, record_for_journal(), actions);
+}
+
 void Custody::on_attached(bool listed) {
   requested_.reset();
   wants_look_ |= !listed;
@@ -86,8 +93,9 @@ void Custody::forget_record() {
   recovering_.reset();
   abandon_start();
   found_pause_ = {};
+  journal_.drop_answer();
   // A restored store gives out epochs and attempts' numbers again.
-  newest_epoch_started_ = failed_epoch_ = joined_ = reinstated_ = 0;
+  newest_epoch_started_ = failed_epoch_ = joined_ = withheld_ = reinstated_ = 0;
   take_off_list();
 }
 
@@ -101,6 +109,9 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
   if (event.has_never_ran() || event.has_powered_off()) return on_guest_gone(event, actions);
   if (event.has_found() || event.has_running()) {
     if (event.has_found()) on_found(now, event.found(), actions);
+    // A real guest's process suspends it of its own accord; see qemu/claims/claim_watch.h.
+    if (runs() && !standing_.suspended() && (event.found().suspended() || event.running().suspended()))
+      claim_.on_overtaken();
     renounced_ = std::max(renounced_, standing_.gave_up_to());
     standing_ = event.has_found() ? event.found() : event.running();
     process_ = Process::kHeld;
@@ -108,6 +119,7 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
     trouble_.clear();
     asked_to_describe_ = false;
   }
+  if (event.has_pong() || event.has_found()) unresponsive_ = false;
   if (event.has_identified()) identified_ = event.identified();
   if (event.has_described() && unrecorded_) description_ = event.described();
   if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
@@ -185,14 +197,31 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   identified_.reset();
   take_off_list();
   renouncing_ = renounced_ = 0;
-  asked_to_shut_down_ = false;
+  asked_to_shut_down_ = unresponsive_ = false;
   journal_.on_vm_exit();
 }
 
 void Custody::lose_attempt(Actions& actions) {
   if (source_) source_->on_process_lost(actions);
+  if (source_ && !source_->granted()) withhold_grant();
   if (destination_) destination_->on_process_lost(trouble_, actions);
   end_attempt(actions);
+}
+
+// Rule 3. Every grant goes through the agent that began the attempt, so that agent can promise in its process's place.
+// The destination's copy will then never run, and nothing need wait for that host to say so.
+void Custody::withhold_grant() {
+  withheld_ = source_->attempt().value;
+  if (source_->wants_claim()) claim_.record_no_grant(source_->receiver());
+}
+
+bool Custody::grant_is_withheld() const {
+  return withheld_ != 0 && record_holds(AttemptNumber{withheld_}) && host_.run.is(record().attempt().source_run());
+}
+
+cluster::Change Custody::settle_attempt() const {
+  const bool may_close = grant_is_withheld() && record().attempt().state() != cluster::Attempt::ASKED;
+  return change(may_close ? Change::CLOSE : Change::ASK, record().attempt().number());
 }
 
 void Custody::end_attempt(Actions& actions) {
@@ -220,11 +249,11 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
 
   // A destination runs before the record says so, and the journal would refuse it until then.
-  if (owns() && claim_.holds()) journal_.advance(host_.attached, actions);
+  const Time journal_due = journal_.advance(now, record_for_journal(), host_.attached, actions);
 
   const bool attempt_began = !had_attempt && (source_ || destination_);
   const Time start_due = !has_process() && now < no_start_before_ ? no_start_before_ : kNever;
-  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due});
+  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due, journal_due});
 }
 
 Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
@@ -238,7 +267,12 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
                       claim_.obstacle().why());
     due = source_->advance(now, flow, actions);
     if (source_->granted() && !open && owns()) source_->on_refused(now);
-    if (source_->over() || (source_->granted() && !open)) end_attempt(actions);
+    const bool is_stuck = unresponsive_ && source_->awaits_last_answer();
+    if (is_stuck) {
+      source_->on_process_hung(actions);
+      withhold_grant();
+    }
+    if (is_stuck || source_->over() || (source_->granted() && !open)) end_attempt(actions);
   }
   if (destination_) due = advance_destination(now, actions);
 

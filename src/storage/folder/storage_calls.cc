@@ -16,7 +16,8 @@ using hypervisor::StorageAnswer;
 using enum Result::Status;
 
 struct Request {
-  Request(const DiskCall& call, std::string_view given) : kind(call.kind), known(call.number), sound(call.offset != 0) {
+  Request(const DiskCall& call, std::string_view given)
+      : kind(call.kind), number(call.number), sound(call.offset != 0) {
     const auto take = [&] {
       std::string word(given.substr(0, given.find('\0')));
       given = given.substr(word.size() + 1);
@@ -31,7 +32,7 @@ struct Request {
   }
 
   DiskCall::Kind kind;
-  uint64_t known;
+  uint64_t number;
   bool sound;
   fs::path root;
   ClusterId cluster;
@@ -61,13 +62,13 @@ std::string check_folder(const Folder& folder, const Request& request) {
     folder.require(request.cluster);
     return describe_wrong_storage(found.empty() ? "without an id" : found, request.storage_id);
   }
-  const bool takes_a_vm_on = request.kind == DiskCall::kStorageReadNewest && request.known == 0;
+  const bool takes_a_vm_on = request.kind == DiskCall::kStorageReadNewest && request.number == 0;
   return request.sound && takes_a_vm_on ? folder.mount_refusal() : "";
 }
 
 Result read_newest(const Folder& folder, const Request& request) {
-  if (request.known == 0) folder.require_writable(request.path);
-  const uint64_t number = folder.newest(request.path, request.known);
+  if (request.number == 0) folder.require_writable(request.path);
+  const uint64_t number = folder.newest(request.path, request.number);
   if (number == 0) return {kAbsent};
   const fs::path path = request.path / std::to_string(number);
   if (std::optional<std::string> content = folder.read_constant(path)) return {kOk, number, std::move(*content)};
@@ -113,6 +114,8 @@ Result carry_out(const Request& request) {
     case DiskCall::kStorageOverwrite:
       folder.overwrite(request.path, request.content);
       return {kOk};
+    case DiskCall::kStorageExtend:
+      return {kOk, folder.extend(request.path, request.number)};
     case DiskCall::kStoragePublish:
       return {folder.publish(request.content, request.path) ? kOk : kExists};
     case DiskCall::kStorageWriteDraft:
