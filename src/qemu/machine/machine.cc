@@ -10,6 +10,7 @@
 #include "base/scheduling.h"
 #include "base/system_error.h"
 #include "hypervisor/backends.h"
+#include "hypervisor/handover/failure.h"
 #include "qemu/machine/command_line.h"
 
 namespace baton::qemu {
@@ -184,6 +185,7 @@ void Machine::read_monitor() {
     console_.flush();
     const std::string how = process_.describe_exit();
     if (powered_off_) throw PoweredOff{};
+    if (how.find("load of migration failed") != std::string::npos) throw handover::RejectedState(how);
     throw std::runtime_error(how);
   }
 }
