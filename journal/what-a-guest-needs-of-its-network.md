@@ -18,6 +18,9 @@ that it can use is at least as high. That is one comparison in `Requirements::me
 handover, for a bridge that changes during the copy. A level that either host leaves out is not compared, so hosts of 0.3.0 are neither refused nor trusted wrongly as to
 what they have. Levels travel in heartbeats, and the controller rewrites the host's record when they differ, since an operator who mends an MTU does not restart the agent.
 
+A bridge that was gone first had an MTU of 0. An independent test then drained its guests onto a smaller MTU, since they seemed to need none. Whether a bridge exists is now a level of its own,
+and the record keeps its last MTU until the agent restarts; after that the handover still compares the tap's. The same test found that a deleted tap was not reported.
+
 **A version of the guest's hardware**, in its spec. A destination's QEMU is launched from the record alone, before its source has said a word, so that is the one place where
 "this guest has no USO" reaches every host. The controller sets it at creation, and only if the first host knows it.
 

@@ -1,5 +1,8 @@
 """What a guest depends on of its host's network is watched while it runs, and compared before it moves."""
 
+import json
+import subprocess
+
 import pytest
 from support.bridges import ip
 from support.cluster import Cluster, eventually
@@ -33,6 +36,18 @@ def test_a_guest_says_so_while_its_bridge_is_gone(cluster):
     ip("link add br0 up type bridge")
     eventually(lambda: "no network" not in shown(), "the guest to be on the new bridge")
     cluster.run("migrate", "web", *PATIENT)
+
+
+def test_a_guest_says_so_once_its_tap_is_deleted_and_gets_another_by_moving(cluster):
+    def shown():
+        return cluster.run("vm", "show", "web").stdout
+
+    Guest(cluster, "web", "--nic", "br0")
+    (tap,) = json.loads(subprocess.check_output("ip -json link show master br0".split()))
+    ip(f"link delete {tap['ifname']}")
+    eventually(lambda: f"tap {tap['ifname']} has been deleted" in shown(), "the loss to be reported")
+    cluster.run("migrate", "web", *PATIENT)
+    eventually(lambda: "no network" not in shown(), "the note to go")
 
 
 def test_a_new_guest_has_no_offload_that_follows_the_kernel_on_any_host(cluster):

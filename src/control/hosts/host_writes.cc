@@ -98,7 +98,8 @@ cluster::ControllerMessage superseded(bool fenced) {
 void HostWrites::set_levels(const Host& host, RunNumber run, const cluster::HostHeartbeat& heartbeat,
                             const Done& done) {
   cluster::HostRecord record = host.record;
-  *record.mutable_spec()->mutable_levels() = heartbeat.levels();
+  // One that is left out stays, since guests may still depend on it.
+  for (const auto& [name, level] : heartbeat.levels()) (*record.mutable_spec()->mutable_levels())[name] = level;
   // The mirror's copy of a record from before a restore is not what the store holds.
   const bool may_write = host.accounted_for && run.is(record.run()) && !record.fenced();
   if (!may_write || !validate(record.spec()).ok()) return done(std::nullopt);

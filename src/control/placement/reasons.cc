@@ -144,7 +144,7 @@ v1::Failure does_not_fit(const Room& room, const Need& need) {
   }
   if (const qemu::Levels lacking = qemu::shortfall(need.requirements.levels, room.offer->levels); !lacking.empty()) {
     return failure(v1::REASON_INCOMPATIBLE,
-                   fmt::format("host {} lacks {}, which the guest has where it is", host, qemu::describe(lacking)),
+                   fmt::format("host {} lacks {}, which the guest may be using", host, qemu::describe(lacking)),
                    "choose another host, or stop the guest and move it then");
   }
   if (!need.requirements.met_by(*room.offer)) {

@@ -109,6 +109,8 @@ void Nic::follow_mtu() {
 
 bool Nic::forwards() {
   const std::optional<Port> port = port_at(tap_index_);
+  if (std::array<char, IF_NAMESIZE> name{}; !port && !::if_indextoname(tap_index_, name.data()) && errno == ENXIO)
+    throw std::runtime_error("tap " + tap_.name + " has been deleted; migrate or restart the guest to give it another");
   if (!port) return true;
   if (port->master == 0) {
     join_bridge();
@@ -140,7 +142,8 @@ void Nic::look_after() {
 }
 
 void Nic::add_levels_to(Levels& levels) const {
-  if (const std::optional<uint32_t> mtu = mtu_of(bridge_)) levels[mtu_level(bridge_)] = *mtu;
+  const uint32_t mtu = mtu_of(bridge_).value_or(0);
+  levels[mtu_level(bridge_)] = mtu > 0 ? mtu : tap_mtu_;
   levels[kUdpSegmentation] = tap_.udp_segmentation;
 }
 

@@ -9,8 +9,19 @@ namespace baton::qemu {
 namespace {
 
 constexpr std::string_view kMtuOf = "mtu:";
+constexpr std::string_view kHasBridge = "has-bridge:";
+
+std::string describe(const std::string& name, uint32_t level) {
+  if (name.starts_with(kMtuOf)) return fmt::format("an MTU of {} on bridge {}", level, name.substr(kMtuOf.size()));
+  if (name.starts_with(kHasBridge)) return "bridge " + name.substr(kHasBridge.size());
+  return "the UDP segmentation offload of Linux 6.2";
+}
 
 }  // namespace
+
+std::string bridge_level(const std::string& bridge) {
+  return std::string(kHasBridge) + bridge;
+}
 
 std::string mtu_level(const std::string& bridge) {
   return std::string(kMtuOf) + bridge;
@@ -22,6 +33,7 @@ Levels levels_needed_by(const v1::VmSpec& spec, const Levels& of_host) {
     if (const auto level = of_host.find(name); level != of_host.end() && level->second > 0) needed.insert(*level);
   };
   for (const v1::QemuNic& nic : spec.qemu().nics()) {
+    needed[bridge_level(nic.bridge())] = 1;
     add(mtu_level(nic.bridge()));
     if (spec.qemu().hardware_version() == 0) add(kUdpSegmentation);
   }
@@ -38,11 +50,8 @@ Levels shortfall(const Levels& needed, const Levels& offered) {
 
 std::string describe(const Levels& levels) {
   std::vector<std::string> parts;
-  for (const auto& [name, level] : levels) {
-    parts.push_back(name.starts_with(kMtuOf)
-                        ? fmt::format("an MTU of {} on bridge {}", level, name.substr(kMtuOf.size()))
-                        : "the UDP segmentation offload of Linux 6.2");
-  }
+  parts.reserve(levels.size());
+  for (const auto& [name, level] : levels) parts.push_back(describe(name, level));
   return fmt::format("{}", fmt::join(parts, " and "));
 }
 

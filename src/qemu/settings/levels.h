@@ -13,7 +13,8 @@ using Levels = std::map<std::string, uint32_t>;
 
 // 1 if the kernel's taps have that offload. A guest that has accepted it does not load without it.
 inline constexpr const char* kUdpSegmentation = "udp-segmentation";
-// 0 while there is no such bridge.
+// 1 while that bridge exists; and the MTU that it has, or had last.
+std::string bridge_level(const std::string& bridge);
 std::string mtu_level(const std::string& bridge);
 
 // Those of its present host's levels that the guest can use.

@@ -52,6 +52,18 @@ TEST_F(LevelsTest, ARefusalNamesOnlyWhatNoHostHasAndEndsOnceOneHasIt) {
   EXPECT_EQ(refusal_to_move_to("b"), "");
 }
 
+TEST_F(LevelsTest, AGuestWhoseBridgeIsGoneStillNeedsItsMtuAndNoGuestMovesThere) {
+  for (const char* name : {"a", "b", "c"}) add_qemu_host(name, {{"has-bridge:br0", 1}, {"mtu:br0", 9000}});
+  add_qemu_host("small", {{"has-bridge:br0", 1}, {"mtu:br0", 1500}});
+  add_guest("a");
+  for (const char* name : {"a", "b"})
+    host(name).send(parse<cluster::HostMessage>("heartbeat { levels { key: 'has-bridge:br0' value: 0 } }"));
+  wait(100ms);
+  EXPECT_THAT(refusal_to_move_to("small"), HasSubstr("lacks an MTU of 9000"));
+  EXPECT_THAT(refusal_to_move_to("b"), HasSubstr("lacks bridge br0"));
+  EXPECT_EQ(refusal_to_move_to("c"), "");
+}
+
 TEST_F(LevelsTest, AGuestWithNoNicDependsOnNone) {
   add_qemu_host("a", {{"mtu:br0", 9000}, {qemu::kUdpSegmentation, 1}}, /*of_this_version=*/false);
   add_qemu_host("b", {{"mtu:br0", 1500}, {qemu::kUdpSegmentation, 0}});

@@ -17,7 +17,9 @@ NetworkLevels::NetworkLevels(std::vector<std::string> bridges) : bridges_(std::m
 qemu::Levels NetworkLevels::read() const {
   qemu::Levels levels = of_kernel_;
   for (const std::string& bridge : bridges_) {
-    if (const std::optional<uint32_t> mtu = qemu::mtu_of(bridge)) levels[qemu::mtu_level(bridge)] = *mtu;
+    const std::optional<uint32_t> mtu = qemu::mtu_of(bridge);
+    if (mtu) levels[qemu::bridge_level(bridge)] = *mtu > 0 ? 1 : 0;
+    if (mtu > 0U) levels[qemu::mtu_level(bridge)] = *mtu;
   }
   return levels;
 }

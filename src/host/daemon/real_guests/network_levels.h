@@ -13,7 +13,7 @@ class NetworkLevels {
   NetworkLevels() = default;
   explicit NetworkLevels(std::vector<std::string> bridges);
 
-  // Leaves out what cannot be read.
+  // Leaves out what cannot be read, such as the MTU of a bridge that is gone.
   qemu::Levels read() const;
 
  private:
