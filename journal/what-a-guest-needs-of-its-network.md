@@ -21,6 +21,9 @@ what they have. Levels travel in heartbeats, and the controller rewrites the hos
 A bridge that was gone first had an MTU of 0. An independent test then drained its guests onto a smaller MTU, since they seemed to need none. Whether a bridge exists is now a level of its own,
 and the record keeps its last MTU until the agent restarts; after that the handover still compares the tap's. The same test found that a deleted tap was not reported.
 
+At first a guest needed all that its present host had. That test showed a rollout put guests on the one host with a larger MTU, and then never empty it, where 0.3.0 had finished.
+A guest now keeps what it needed when it arrived, until a level changes under it or it boots again. The record and the guest's process each remember that.
+
 **A version of the guest's hardware**, in its spec. A destination's QEMU is launched from the record alone, before its source has said a word, so that is the one place where
 "this guest has no USO" reaches every host. The controller sets it at creation, and only if the first host knows it.
 
@@ -35,7 +38,7 @@ None of these was built; each fell to an argument.
 | Option | Why not |
 | --- | --- |
 | Turn USO off for every QEMU | A guest that 0.3.0 booted on a new kernel could never move again |
-| Levels alone, with no hardware version | In a fleet of two kernels every guest would drift to the newer one and be stuck there, for an offload that most never use |
+| Levels alone, with no hardware version | In a fleet of two kernels every guest that booted on the newer one would be stuck there, for an offload that most never use |
 | Ask QEMU which features the guest accepted | `x-query-virtio-status` is unstable, and the guest can accept more at its next reboot |
 | Require equal MTUs | A fleet could not raise its MTU host by host |
 | Compare only in the handover | A drain would copy the whole guest to each wrong host in turn, and a dry run would pass |
@@ -46,5 +49,5 @@ None of these was built; each fell to an argument.
 
 ## What it costs
 
-Baton does not tell a guest its MTU, so it cannot know whether the guest uses it. A guest that has moved to a larger MTU does not move back until that is lowered or the guest is stopped.
+Baton does not tell a guest its MTU, so it cannot know whether the guest uses it. One whose own MTU is raised after it has moved to a larger bridge can still be moved back.
 A look takes the kernel's lock on network devices, so there is none while the guest is paused or throttled.

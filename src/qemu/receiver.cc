@@ -68,8 +68,7 @@ void Receiver::finish(const peer::Finish& finish) {
   if (handover.accelerator() != machine_.accelerator()) {
     throw std::runtime_error("the guest was not started with this host's " + std::string(machine_.accelerator()));
   }
-  const Levels lacking = shortfall({handover.levels().begin(), handover.levels().end()}, machine_.levels());
-  if (!lacking.empty()) throw std::runtime_error("the guest has had " + describe(lacking) + ", which this host lacks");
+  machine_.require_levels(to_levels(handover.levels()));
   machine_.images().require_same(handover.images());
   machine_.halts().on_arrival(handover.halt());
   step_ = handover.step();

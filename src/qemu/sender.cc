@@ -287,7 +287,7 @@ std::optional<vm::Stopped> Sender::saved() {
     *handover.mutable_memory() = memory_digest_.summary();
     handover.mutable_memory()->set_stream_digest(stream_->digest());
   }
-  const Levels needed = levels_needed_by(machine_.spec(), machine_.levels());
+  const Levels needed = machine_.levels_needed();
   handover.mutable_levels()->insert(needed.begin(), needed.end());
   stopped.set_machine_state(handover.SerializeAsString());
   return stopped;

@@ -44,7 +44,8 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
     const Vm* vm = context_.fleet.vm(report.vm());
     if (!vm || !may_report_on(host, *vm)) continue;
     if (!report.started_from().empty()) vms_[vm->name] = {report.started_from(), report.epoch()};
-    if (!report.trouble().empty()) vms_[vm->name].trouble = report.trouble();
+    // A destination's is in its migration's failure.
+    if (!report.trouble().empty() && vm->owner == &host) vms_[vm->name].trouble = report.trouble();
     on_claim_report(host, *vm, report);
     if (vm->owner == &host) {
       const bool had_warning = warnings_.erase(vm->name) > 0;

@@ -669,6 +669,12 @@ class Steering {
     attempt.set_clock_generation(context_.clock.generation());
     attempt.set_timeline(context_.store.position().timeline());
     *attempt.mutable_earlier() = record().earlier();
+    const Need need = Need::to_migrate(*fleet_.vm(vm_.name()));
+    for (const auto& [name, level] : need.requirements.levels) {
+      if (!destination.spec().levels().contains(name)) continue;
+      (*attempt.mutable_levels()->mutable_needed())[name] = level;
+      (*attempt.mutable_levels()->mutable_offered())[name] = destination.spec().levels().at(name);
+    }
     if (!migration::open_attempt(vm_, std::move(attempt))) return;
 
     migration().set_state(v1::Migration::RUNNING);

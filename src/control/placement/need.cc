@@ -27,7 +27,7 @@ Offer Offer::of(const Host& of_host) {
   return {.models = {host.device_models().begin(), host.device_models().end()},
           .backends = hypervisor::backends_of(host),
           .features = {host.features().begin(), host.features().end()},
-          .levels = {host.levels().begin(), host.levels().end()},
+          .levels = qemu::to_levels(host.levels()),
           .legacy = host.protocol() == v1::PROTOCOL_LEGACY,
           .pool = pool_label(host),
           .storage = storage.id(),
@@ -73,8 +73,10 @@ Need Need::to_migrate(const Vm& vm) {
   for (const std::string& feature : vm.owner->spec().features()) {
     if (feature == qemu::kKvm || feature == qemu::kEmulation) need.requirements.features.insert(feature);
   }
-  const auto& levels = vm.owner->spec().levels();
-  need.requirements.levels = qemu::levels_needed_by(vm.record.spec(), {levels.begin(), levels.end()});
+  const cluster::ArrivalLevels& arrival = vm.record.arrival_levels();
+  need.requirements.levels =
+      qemu::levels_needed_by(vm.record.spec(), qemu::to_levels(vm.owner->spec().levels()),
+                             {qemu::to_levels(arrival.needed()), qemu::to_levels(arrival.offered())});
   return need;
 }
 

@@ -18,7 +18,7 @@ std::string in_words(const Requirements& wanted) {
   if (!wanted.models.empty()) parts.push_back(fmt::format("device models [{}]", fmt::join(wanted.models, ", ")));
   if (parts.empty() || wanted.backend != hypervisor::kSimulatedBackend) parts.push_back("backend " + wanted.backend);
   if (!wanted.features.empty()) parts.push_back(fmt::format("features [{}]", fmt::join(wanted.features, ", ")));
-  if (!wanted.levels.empty()) parts.push_back(qemu::describe(wanted.levels));
+  if (std::string levels = qemu::describe(wanted.levels); !levels.empty()) parts.push_back(std::move(levels));
   return fmt::format("{}{}", fmt::join(parts, " and "), wanted.reusable ? " with the reusable protocol" : "");
 }
 

@@ -121,6 +121,8 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
       return (source || destination) && note_abort(*record.mutable_attempt(), change.ending());
     case Change::CLAIM:
       if (!destination || record.attempt().state() == Attempt::OPEN) return false;
+      record.clear_arrival_levels();
+      if (record.attempt().has_levels()) *record.mutable_arrival_levels() = record.attempt().levels();
       end_attempt(record, with_pause_of(change.ending()));
       raise_epoch(record, host, run);
       note_running(record, run, change);
@@ -159,6 +161,7 @@ bool recover(VmRecord& record, const HostName& host, RunNumber run, const Change
   raise_epoch(record, host, run);
   record.clear_newly_placed();
   record.clear_doubted_after();
+  record.clear_arrival_levels();
   return true;
 }
 

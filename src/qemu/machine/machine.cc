@@ -148,6 +148,12 @@ Levels Machine::levels() const {
   return levels;
 }
 
+void Machine::require_levels(Levels needed) {
+  arrival_ = {.needed = std::move(needed), .offered = levels()};
+  if (const Levels lacking = shortfall(arrival_.needed, arrival_.offered); !lacking.empty())
+    throw std::runtime_error("the guest may be using " + describe(lacking) + ", which this host lacks");
+}
+
 std::string Machine::network_trouble() const {
   const auto troubled = std::ranges::find_if(nics_, [](const Nic& nic) { return !nic.trouble().empty(); });
   return troubled == nics_.end() ? "" : troubled->trouble();

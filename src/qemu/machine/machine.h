@@ -45,7 +45,9 @@ class Machine {
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }
   std::vector<Nic>& nics() { return nics_; }
-  Levels levels() const;
+  // What the guest needs of its next host. And on a destination: throws unless this host has what the source said.
+  Levels levels_needed() const { return levels_needed_by(spec_, levels(), arrival_); }
+  void require_levels(Levels needed);
   // Why the guest has no network on some NIC. Empty if it has.
   std::string network_trouble() const;
   RunHistory& history() { return history_; }
@@ -95,6 +97,7 @@ class Machine {
   void run(const std::string& from);
   void on_event(const std::string& name, const nlohmann::json& data);
   bool may_wait_for_nics() const;
+  Levels levels() const;
   bool needs_cont() const;
   void keep_running();
   void on_cont_refused(const std::string& why);
@@ -109,6 +112,7 @@ class Machine {
   RunHistory history_;
   Console console_;
   std::vector<Nic> nics_;
+  Arrival arrival_;
   Descriptor memory_;
   Images images_;
   Disks disks_;

@@ -1,4 +1,4 @@
-// Nothing shows what a guest does with its host's network, so it is taken to use all that it has been offered.
+// Nothing shows what a guest does with its host's network, so it is taken to use all that it booted with.
 #include "qemu/settings/levels.h"
 
 #include <fmt/format.h>
@@ -27,10 +27,17 @@ std::string mtu_level(const std::string& bridge) {
   return std::string(kMtuOf) + bridge;
 }
 
-Levels levels_needed_by(const v1::VmSpec& spec, const Levels& of_host) {
+Levels to_levels(const google::protobuf::Map<std::string, uint32_t>& levels) {
+  return {levels.begin(), levels.end()};
+}
+
+Levels levels_needed_by(const v1::VmSpec& spec, const Levels& of_host, const Arrival& arrival) {
   Levels needed;
   const auto add = [&](const std::string& name) {
-    if (const auto level = of_host.find(name); level != of_host.end() && level->second > 0) needed.insert(*level);
+    if (!of_host.contains(name)) return;
+    const bool is_as_on_arrival = arrival.offered.contains(name) && arrival.offered.at(name) == of_host.at(name);
+    const Levels& least = is_as_on_arrival && arrival.needed.contains(name) ? arrival.needed : of_host;
+    needed[name] = std::min(least.at(name), of_host.at(name));
   };
   for (const v1::QemuNic& nic : spec.qemu().nics()) {
     needed[bridge_level(nic.bridge())] = 1;
@@ -50,8 +57,9 @@ Levels shortfall(const Levels& needed, const Levels& offered) {
 
 std::string describe(const Levels& levels) {
   std::vector<std::string> parts;
-  parts.reserve(levels.size());
-  for (const auto& [name, level] : levels) parts.push_back(describe(name, level));
+  for (const auto& [name, level] : levels) {
+    if (level > 0) parts.push_back(describe(name, level));
+  }
   return fmt::format("{}", fmt::join(parts, " and "));
 }
 

@@ -17,8 +17,17 @@ inline constexpr const char* kUdpSegmentation = "udp-segmentation";
 std::string bridge_level(const std::string& bridge);
 std::string mtu_level(const std::string& bridge);
 
-// Those of its present host's levels that the guest can use.
-Levels levels_needed_by(const v1::VmSpec& spec, const Levels& of_host);
+Levels to_levels(const google::protobuf::Map<std::string, uint32_t>& levels);
+
+// What a guest needed as it moved to its present host, and what that had then. Both are empty if it booted there.
+struct Arrival {
+  Levels needed;
+  Levels offered;
+};
+
+// Those of its present host's levels that the guest can use. It does not come to need more merely by moving to a host
+// that has more, or it could never move back; but it does if an operator changes a level under it.
+Levels levels_needed_by(const v1::VmSpec& spec, const Levels& of_host, const Arrival& arrival);
 // Those of `needed` that are lower in `offered`.
 Levels shortfall(const Levels& needed, const Levels& offered);
 // Such as "an MTU of 9000 on bridge br0".

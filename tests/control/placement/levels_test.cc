@@ -64,6 +64,28 @@ TEST_F(LevelsTest, AGuestWhoseBridgeIsGoneStillNeedsItsMtuAndNoGuestMovesThere) 
   EXPECT_EQ(refusal_to_move_to("c"), "");
 }
 
+TEST_F(LevelsTest, AGuestMovesBackFromALargerMtuUnlessThatWasRaisedUnderItOrItBootedThere) {
+  add_qemu_host("small", {{"mtu:br0", 1500}});
+  add_qemu_host("large", {{"mtu:br0", 9000}});
+  add_guest("small");
+  const auto move_to = [&](const std::string& name) {
+    ASSERT_EQ(refusal_to_move_to(name), "");
+    complete_all();
+    ASSERT_EQ(record("vm").owner(), name);
+  };
+  const auto set_mtu = [&](const std::string& mtu) {
+    host("large").send(parse<cluster::HostMessage>("heartbeat { levels { key: 'mtu:br0' value: " + mtu + " } }"));
+    wait(100ms);
+  };
+  for (const char* name : {"large", "small", "large"}) move_to(name);
+  set_mtu("9216");
+  EXPECT_THAT(refusal_to_move_to("small"), HasSubstr("lacks an MTU of 9216"));
+  set_mtu("9000");
+  host("large").change("vm", cluster::Change::RECOVER);
+  wait(100ms);
+  EXPECT_THAT(refusal_to_move_to("small"), HasSubstr("lacks an MTU of 9000"));
+}
+
 TEST_F(LevelsTest, AGuestWithNoNicDependsOnNone) {
   add_qemu_host("a", {{"mtu:br0", 9000}, {qemu::kUdpSegmentation, 1}}, /*of_this_version=*/false);
   add_qemu_host("b", {{"mtu:br0", 1500}, {qemu::kUdpSegmentation, 0}});
