@@ -36,7 +36,7 @@ void restart(Context& context, RestartArguments given) {
   const bool was_over = is_running(vm) && vm.epoch() > ended.epoch() + 1;
   const auto is_settled = [&] {
     if (vm.state() != v1::Vm::DELETING) vm = context.client().get(&Stub::GetVm, request.name());
-    return is_running(vm) ? vm.epoch() > ended.epoch() : !is_down(vm);
+    return is_running(vm) || vm.has_halt() ? vm.epoch() > ended.epoch() : !is_down(vm);
   };
   if (!given.no_wait) {
     await_effect(context, request.name() + " has not started again", is_settled,

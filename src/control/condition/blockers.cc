@@ -52,6 +52,8 @@ class BlockerList {
     if (const v1::Failure* defect = reports_.defect_of(vm_)) list_.push_back({Blocker::kDooms, *defect});
     if (std::string warning = reports_.warning_on(vm_); warning.find(migration::kCannotMigrate) != std::string::npos)
       add(Blocker::kDooms, v1::REASON_DEVICE, std::move(warning));
+    if (const v1::Halt* halt = reports_.halt_of(vm_); halt && halt->cause() == v1::Halt::STORAGE_FULL)
+      add(Blocker::kHolds, v1::REASON_VM_BLOCKED, halt->detail());
     if (is_in_doubt(vm_)) {
       add(Blocker::kHolds, v1::REASON_PEER_LOST,
           fmt::format("host {} has yet to say whether it runs the VM", record_.attempt().destination()));

@@ -24,6 +24,8 @@ constexpr ConditionTraits kTraits[] = {
     {kStartingElsewhere, v1::Vm::STARTING, "start_failed"},
     {kHung, v1::Vm::UNKNOWN, "hung"},
     {kStarting, v1::Vm::STARTING, "not_started", /*is_usual=*/true},
+    {kPaused, v1::Vm::PAUSED, "storage_full"},
+    {kHalted, v1::Vm::HALTED, "halted"},
     {kUnclaimed, v1::Vm::RUNNING, "unclaimed", /*is_usual=*/true},
     {kRunning, v1::Vm::RUNNING},
 };
@@ -69,6 +71,7 @@ Condition condition_of(const Vm& vm, const Context& context, const Reports& repo
     return migration::owners_start_failure(record) ? kStartFailed : kStartingElsewhere;
   if (reports.is_unresponsive(vm)) return kHung;
   if (!runs) return kStarting;
+  if (const v1::Halt* halt = reports.halt_of(vm)) return halt->cause() == v1::Halt::STORAGE_FULL ? kPaused : kHalted;
   return reports.is_unclaimed_by_its_owner(vm) ? kUnclaimed : kRunning;
 }
 

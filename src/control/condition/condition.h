@@ -31,6 +31,9 @@ enum class Condition {
   // Its process does not answer.
   kHung,
   kStarting,
+  // Its process answers, but its guest waits for room on the storage; or has panicked, or cannot boot.
+  kPaused,
+  kHalted,
   // Without its claim it cannot resume after a failed handover, nor confirm a write.
   kUnclaimed,
   kRunning,

@@ -143,6 +143,7 @@ v1::Vm Views::of(const Vm& vm) const {
   const Condition condition = condition_of(vm);
   view.set_state(control::state_of(vm, condition));
   view.set_down(std::string(traits_of(condition).down));
+  if (condition == Condition::kPaused || condition == Condition::kHalted) *view.mutable_halt() = *reports_.halt_of(vm);
   for (Blocker& blocker : blockers_of(vm, context_, reports_)) {
     if (blocker.effect != Blocker::kDelays && condition != Condition::kDeleting)
       *view.add_blockers() = std::move(blocker.failure);

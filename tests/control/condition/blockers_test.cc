@@ -14,6 +14,7 @@ class BlockersTest : public Rig {
       PuppetHost& added = add_host(name, {.backends = {"simulated", "qemu"}});
       for (const char* feature : {"accelerator:emulation", "machine:pc-q35-10.0", "cpu:qemu64"})
         added.spec.add_features(feature);
+      added.spec.set_version("0.3.0");
       added.restart();
     }
     wait(3s);
@@ -63,6 +64,34 @@ TEST_F(BlockersTest, AHungVmIsDownInEveryViewEvenWhileItHasAMigration) {
   EXPECT_EQ(call(&Api::get_cluster, "")->vms_down(), 1);
   ASSERT_EQ(db().blockers_size(), 1);
   EXPECT_EQ(dry_run().blockers(0).failure().detail(), db().blockers(0).detail());
+}
+
+TEST_F(BlockersTest, AGuestThatIsPausedForFullStorageIsDownAndMovesOnlyOnceItHasResumed) {
+  add_guest();
+  report_progress("db", "", "warning: 'no room' halt { cause: STORAGE_FULL detail: 'no room' }");
+  wait(1s);
+  EXPECT_EQ(db().state(), v1::Vm::PAUSED);
+  EXPECT_EQ(call(&Api::get_cluster, "")->vms_down(), 1);
+  EXPECT_EQ(dry_run().vms_blocked(), 1);
+  const std::string name = start_drain(kHostA);
+  wait(3s);
+  EXPECT_FALSE(record("db").has_attempt());
+  EXPECT_EQ(drain(name).waiting_for(), "VM db: no room");
+  report_progress("db", "", "halt {}");
+  wait(1s);
+  complete_all();
+  EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
+}
+
+TEST_F(BlockersTest, AGuestThatHasPanickedIsDownAndCanMoveOrBeRestarted) {
+  add_guest();
+  report_progress("db", "", "warning: 'it panicked' halt { cause: PANICKED }");
+  wait(1s);
+  EXPECT_EQ(db().state(), v1::Vm::HALTED);
+  EXPECT_EQ(db().halt().cause(), v1::Halt::PANICKED);
+  EXPECT_EQ(call(&Api::get_cluster, "")->vms_down(), 1);
+  EXPECT_EQ(dry_run().vms_blocked(), 0);
+  EXPECT_TRUE(call(&Api::restart_vm, named("db") + etag_of_vm("db")).ok());
 }
 
 TEST_F(BlockersTest, AVmThatCannotMigrateIsNotMovedToMakeRoom) {

@@ -58,7 +58,7 @@ void add_start(CLI::App& vm, Context& context) {
   CLI::App& command = add_command(vm, "start", "Boot a real guest that has stopped", {"baton vm start web"});
   auto& arguments = on_run<PowerArguments>(command, [&](const PowerArguments& given) {
     change_power(context, given, &Stub::StartVm, " has not started", [](const v1::Vm& vm) {
-      if (!is_down(vm)) require_running(vm, "started");
+      if (!is_down(vm) || vm.has_halt()) require_running(vm, "started");
       if (vm.state() != v1::Vm::FAILED) return is_running(vm);
       throw Error(Exit::kFailed,
                   fmt::format("{}. The hosts keep trying until you stop {}", vm.waiting_for(), vm.name()));
