@@ -9,9 +9,7 @@ the backup, and died with its host, stayed off too.
 **Fix.** The record keeps the backup's lineages, its epoch and whether it had the guest stopped. The host boots the guest unless the later of that and the newest claim
 is a stop. An older agent would boot without looking, so while one is in service a guest that the backup has stopped stays so.
 
-**What is left.** A start after the backup that no host carried out leaves no trace. Where the newest claim is of a lineage that the backup lacks, a stop wins (`second-restore-leaves-a-started-guest-off`, open): claims would have to order lineages.
-A stop of a guest that had run and then lost its process leaves no trace either.
-Only the newest claim is read, so a failed restart hides the run before it (`failed-restart-makes-recover-forget-a-start`, open). [Why these stay open](recover-reads-only-the-newest-claim.md).
+**What is left.** A start after the backup that no host carried out leaves no trace. [Two more cases](recover-reads-only-the-newest-claim.md) were fixed later.
 
 **What the fix broke.** An independent test found three faults: `recover-boots-a-guest-that-never-ran-since-its-stop`, `recovered-stopped-guest-waits-for-room` and
 `start-after-recover-is-refused`. Now a process that fails to start says so in its end file, a guest with no host stays stopped, and a start need not wait for the host's report.

@@ -40,6 +40,11 @@ inline std::string superseded_file(const VmName& vm, uint64_t lineage) {
   return fmt::format("{}/journal-{}-superseded", claims_folder(vm), lineage);
 }
 
+// A claims::End too. The guest was stopped after that process had ended in some other way, such as a failure to start.
+inline std::string stop_file(const VmName& vm, const claims::Holder& holder) {
+  return fmt::format("{}/stopped-{}-{}", claims_folder(vm), holder.host(), holder.token());
+}
+
 inline std::string numbered(const std::string& folder, uint64_t number) {
   return fmt::format("{}/{}", folder, number);
 }

@@ -119,6 +119,7 @@ void Claimant::start_over() {
   read_afresh_ = false;
   stale_ = false;
   ends_read_.clear();
+  stops_read_.clear();
   earlier_.reset();
   if (!calling_) slow_at_ = kNever;
   retry_ = {};
@@ -173,7 +174,11 @@ const Holder* Claimant::last_to_run() const {
 // 0 if the inquiry has found its claim, or there is none left to read.
 uint64_t Claimant::number_to_read_back() const {
   const auto& holders = inquired_claim().holders();
-  if (sought_vm_id_ == 0 || holders.empty() || holders.at(0).vm_id() == sought_vm_id_) return 0;
+  if (sought_vm_id_ == 0 || holders.empty()) return 0;
+  if (holders.at(0).vm_id() == sought_vm_id_) {
+    const bool is_read = !with_unread_end() && !with_unread_stop();
+    if (!past_failed_starts_ || !is_read || last_to_run() || powered_off()) return 0;
+  }
   return (earlier_ ? earlier_->number : number_) - 1;
 }
 
@@ -184,8 +189,25 @@ const Holder* Claimant::with_unread_end() const {
   return nullptr;
 }
 
+// Only a record from a backup can have missed a stop by an operator.
+const Holder* Claimant::with_unread_stop() const {
+  if (sought_vm_id_ == 0 || inquired_claim().holders().empty()) return nullptr;
+  const Holder& first = inquired_claim().holders(0);
+  return stops_read_.contains(first.token()) ? nullptr : &first;
+}
+
+void Claimant::record_stop(const cluster::VmRecord& record) {
+  if (inquired_claim().holders().empty() || powered_off()) return;
+  const Holder& last = inquired_claim().holders(0);
+  if (last.vm_id() != record.id() || last.lineage() != record.lineage() || last.epoch() > record.epoch()) return;
+  claims::End end;
+  end.set_powered_off(true);
+  ends_to_write_.push_back({.process = last, .end = end, .is_later_stop = true});
+}
+
 bool Claimant::is_met() const {
-  if (need_ == Need::kInquire) return current_ && number_to_read_back() == 0 && !with_unread_end();
+  if (need_ == Need::kInquire)
+    return current_ && number_to_read_back() == 0 && !with_unread_end() && !with_unread_stop();
   if (!process_ || need_ == Need::kNothing) return true;
   if (checking_ && !current_) return false;
   if (need_ == Need::kReceive) return announced_;
@@ -211,7 +233,8 @@ bool Claimant::has_ended(const Holder& holder) const {
          std::ranges::count(ended_, holder.token()) > 0;
 }
 
-void Claimant::look_back_for(uint64_t vm_id) {
+void Claimant::look_back_for(uint64_t vm_id, bool past_failed_starts) {
+  past_failed_starts_ = past_failed_starts;
   if (std::exchange(sought_vm_id_, vm_id) != vm_id && need_ == Need::kInquire) start_over();
 }
 
@@ -265,7 +288,8 @@ void Claimant::take_step() {
 
 void Claimant::inquire() {
   const uint64_t number = number_to_read_back();
-  number == 0 ? read_end(*with_unread_end()) : read_earlier(number);
+  if (number != 0) return read_earlier(number);
+  with_unread_end() ? read_end(*with_unread_end()) : read_stop(*with_unread_stop());
 }
 
 void Claimant::read_newest() {
@@ -302,6 +326,16 @@ void Claimant::read_earlier(uint64_t number) {
   registry_.storage().read(numbered(claims_folder(vm_), number), then(on_claim));
 }
 
+void Claimant::read_stop(const Holder& holder) {
+  const auto on_stop = [this, asked = question_, token = holder.token()](const Result& result) {
+    if (asked != question_) return;
+    if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
+    stops_read_.insert(token);
+    if (result.status == Status::kOk) ends_read_[token].set_powered_off(true);
+  };
+  registry_.storage().read(stop_file(vm_, holder), then(on_stop));
+}
+
 // A source whose destination has claimed alone finds nothing to write.
 void Claimant::list_own_ends() {
   for (const Exit& exit : std::exchange(exited_, {})) {
@@ -313,7 +347,8 @@ void Claimant::list_own_ends() {
 
 void Claimant::write_end() {
   const Exit& exit = ends_to_write_.front();
-  registry_.storage().create(end_file(vm_, exit.process), to_text(exit.end), then([this](const Result& result) {
+  const std::string path = (exit.is_later_stop ? stop_file : end_file)(vm_, exit.process);
+  registry_.storage().create(path, to_text(exit.end), then([this](const Result& result) {
                                if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
                                ends_to_write_.erase(ends_to_write_.begin());
                              }));

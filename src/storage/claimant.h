@@ -52,7 +52,8 @@ class Claimant {
   // Other hosts' ends that the record carries. Each stays true whatever the store loses, since no token is used twice.
   void set_reported_ends(const google::protobuf::RepeatedPtrField<cluster::Leftover>& leftovers);
   // Unless this is 0, an inquiry is about the newest claim on that VM, even if others have had its name since.
-  void look_back_for(uint64_t vm_id);
+  // With `past_failed_starts`, it is about the newest whose process ran, or after which the guest was stopped.
+  void look_back_for(uint64_t vm_id, bool past_failed_starts = false);
   // While this is on, no need is met unless the storage has answered since, and within the last second or so.
   void keep_checking(bool on);
   // Works toward `need`. Call after any event, and at the time that it returns. `successor` is the process that the VM
@@ -81,6 +82,8 @@ class Claimant {
   const claims::Holder* powered_off() const;
   // Likewise, that claim's only process or its source, unless that failed to start.
   const claims::Holder* last_to_run() const;
+  // Likewise: has the storage say that the guest has been stopped since that claim, unless the record is older.
+  void record_stop(const cluster::VmRecord& record);
   // Of a claim or an end that the storage is still to be told.
   bool has_calls_left() const { return unconfirmed_ || !exited_.empty() || !ends_to_write_.empty(); }
   // Of the process that this attempt was to bring, if that has ended and the storage has yet to be told.
@@ -97,6 +100,8 @@ class Claimant {
     claims::Holder process;
     claims::End end;
     bool adopted = false;
+    // It goes to the stop file.
+    bool is_later_stop = false;
   };
 
   struct Journal {
@@ -119,6 +124,7 @@ class Claimant {
   const claims::Claim& inquired_claim() const { return earlier_ ? earlier_->claim : newest_; }
   uint64_t number_to_read_back() const;
   const claims::Holder* with_unread_end() const;
+  const claims::Holder* with_unread_stop() const;
   bool has_ended(const claims::Holder& holder) const;
   void start_over();
   void take_step();
@@ -128,6 +134,7 @@ class Claimant {
   void write_end();
   void inquire();
   void read_earlier(uint64_t number);
+  void read_stop(const claims::Holder& holder);
   void read_end(const claims::Holder& holder);
   void read_mark();
   void try_to_claim();
@@ -176,6 +183,9 @@ class Claimant {
   // By token, as read for the present question. One that is absent says as little as one that is empty.
   std::map<uint64_t, claims::End> ends_read_;
   uint64_t sought_vm_id_ = 0;
+  bool past_failed_starts_ = false;
+  // The tokens whose stop files the present question has looked for.
+  std::set<uint64_t> stops_read_;
   // How far the present inquiry has read back for that VM. No claim of this host's rests on it.
   std::optional<EarlierClaim> earlier_;
 

@@ -1,4 +1,5 @@
 // What the shared storage says of a real guest: whether its destination ran it, and whether it was switched off.
+#include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 
 #include "tests/migration/script.h"
@@ -239,6 +240,42 @@ TEST(RecoveredGuest, BootsUnlessTheLastThingThatHappenedWasAStop) {
   EXPECT_TRUE(boots("", "lineages: 0 epoch: 4 stopped: true"));
   EXPECT_FALSE(boots("", "lineages: 0 epoch: 5 stopped: true"));
   EXPECT_FALSE(boots("", "lineages: 8 epoch: 4 stopped: true"));
+  EXPECT_TRUE(boots("", "lineages: 8 epoch: 9 stopped: true has_every_lineage: true"));
+  EXPECT_FALSE(boots("powered_off: true", "lineages: 8 epoch: 9 stopped: true has_every_lineage: true"));
+}
+
+// It was stopped at epoch 4, ran at epoch 5 and died, and then failed to start twice.
+class GuestWhoseRestartFailed : public testing::Test {
+ protected:
+  static void add_claims(GuestsHost& host) {
+    for (int number = 1; number <= 3; ++number) {
+      host.files()[fmt::format("vms/vm/{}", number)] =
+          fmt::format("holders {{ host: 'a' token: {} vm_id: 1 epoch: {} }}", number, 4 + number);
+      host.files()[fmt::format("vms/vm/ended-a-{}", number)] = number == 1 ? "" : "never_ran: true";
+    }
+  }
+  Transcript is_recovered() {
+    add_claims(recovering);
+    return recovering.record_is(
+        "id: 1 owner: 'a' epoch: 4 lineage: 9 backed_up { lineages: 0 epoch: 4 stopped: true }");
+  }
+
+  GuestsHost recovering{"a"};
+};
+
+TEST_F(GuestWhoseRestartFailed, BootsWhenItIsRecovered) {
+  EXPECT_THAT(is_recovered(), ElementsAre("store RECOVER"));
+}
+
+TEST_F(GuestWhoseRestartFailed, StaysOffIfItWasThenStopped) {
+  GuestsHost host{"a"};
+  add_claims(host);
+  const std::string record = "id: 1 owner: 'a' first_epoch: 4 epoch: 8 ";
+  host.record_is(record + "start_failures { host: 'a' epoch: 8 }");
+  host.record_is(record + "power: OFF");
+  ASSERT_TRUE(host.files().contains("vms/vm/stopped-a-3"));
+  recovering.files()["vms/vm/stopped-a-3"] = host.files()["vms/vm/stopped-a-3"];
+  EXPECT_THAT(is_recovered(), ElementsAre("store POWERED_OFF"));
 }
 
 // It had claim 1, and another VM of its name has had the next two.

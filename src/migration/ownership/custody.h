@@ -119,6 +119,7 @@ class Custody {
   claims::Holder successor() const;
   void recognize(const vm::Standing& standing);
   bool has_unrecorded_stop() const;
+  Wish leave_trace_of_stop();
   bool awaits_claim(const Change& change) const;
   Wish notice_of(Change waiting) const;
   void follow_claim(Actions& actions);
@@ -181,6 +182,8 @@ class Custody {
   uint64_t newest_epoch_started_ = 0;
   Time no_start_before_{};
   uint32_t failed_starts_ = 0;
+  // On any host, since it last ran or was stopped.
+  bool has_failed_to_start_ = false;
   // The epoch of the last process that this agent started in vain.
   uint64_t failed_epoch_ = 0;
   bool journal_is_old_ = false;

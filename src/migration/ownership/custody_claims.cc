@@ -21,7 +21,7 @@ Time Custody::advance_claim(Time now, Actions& actions) {
   claim_.keep_checking(needs_storage_soon());
   claim_.set_reported_ends(record().leftovers());
   // Only a record from a backup can be older than another VM's claim on its name.
-  claim_.look_back_for(is_as_recovered(record()) ? record().id() : 0);
+  claim_.look_back_for(is_as_recovered(record()) ? record().id() : 0, record().backed_up().stopped());
   const Need need = claim_needed();
   const bool has_successor = need == Need::kShare || need == Need::kResume || need == Need::kResumeIfNeverRun;
   const bool had_calls_left = claim_.has_calls_left();
@@ -119,7 +119,8 @@ bool Custody::has_unrecorded_stop() const {
     return std::ranges::count(backup.lineages(), process.lineage()) > 0;
   };
   const auto began_since_backup = [&](const claims::Holder& process) {
-    return process.lineage() == record().lineage() || (is_comparable(process) && process.epoch() > backup.epoch());
+    if (process.lineage() == record().lineage()) return true;
+    return is_comparable(process) ? process.epoch() > backup.epoch() : backup.has_every_lineage();
   };
   const claims::Holder* last = claim_.powered_off();
   if (!last || last->vm_id() != record().id()) {
@@ -130,6 +131,15 @@ bool Custody::has_unrecorded_stop() const {
   if (last->lineage() == record().lineage() || is_adopted) return last->epoch() > record().first_epoch();
   // A stop counts unless the backup has a start that is known to be later.
   return is_recovered && (backup.stopped() || !is_comparable(*last) || began_since_backup(*last));
+}
+
+// A guest that is stopped between two failed starts has no process whose end would say so. `vm recover` would boot it.
+Custody::Wish Custody::leave_trace_of_stop() {
+  wants_to_start_ = has_failed_to_start_ && claim_.settled();
+  if (!wants_to_start_ || !claim_.has_inquired()) return std::nullopt;
+  claim_.record_stop(record());
+  has_failed_to_start_ = wants_to_start_ = false;
+  return std::nullopt;
 }
 
 // The storage hears of each step before the store does. So a host that acts on a right record is never refused.

@@ -18,6 +18,8 @@ cluster::BackedUpGuest describe_guest(const cluster::VmRecord& record) {
   while (guest.lineages_size() >= kForebearsKept) guest.mutable_lineages()->erase(guest.lineages().begin());
   if (record.has_adopted()) guest.add_lineages(record.adopted().lineage());
   guest.add_lineages(record.lineage());
+  // One that has not run since its recovery may lack a lineage that ran in between, and was lost with a store.
+  guest.set_has_every_lineage(record.started_epoch() != 0);
   const bool is_stopped = record.power() != cluster::VmRecord::ON;
   // Otherwise it has learned nothing since that recovery.
   if (is_stopped || record.first_epoch() != 0 || record.epoch_run() != 0) guest.set_stopped(is_stopped);
