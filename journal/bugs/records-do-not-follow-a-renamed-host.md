@@ -17,7 +17,11 @@ A host that joins with VMs is up only once it has listed them.
 **A test changed.** `test_a_host_with_a_running_guest_and_a_stopped_one…` required the adoption to drop an accepted stop. It no longer gives that stop, and the first script
 above requires it to be carried out.
 
-**Open.** `renamed-destination-leaves-a-vm-paused`: a VM that was being handed to the old name, and never ran there, stays paused until that name is fenced.
-The new agent would have to refuse attempts under the old name, on its own word that it is that machine. That was not built.
-A refusal by the planner is not enough, since a simulated VM's source also needs the end of the old name's process on the storage, which only the new agent can prove.
-Both would rest on a host's own description of its machine, so one that was taken over could settle another's handover. The runbook's fence of the old name, once it owns no VMs, ends the wait.
+**A VM that was being handed to the old name** stayed paused until that name was fenced (`renamed-destination-leaves-a-vm-paused`). It needs two things, which a restarted agent would have given.
+The planner now refuses the attempt, once the new name has the same boot and locks and lists no copy of the VM. And the new agent, which alone can count those locks, writes the old name's
+list of runs as a later run would. A false word from a host moves only the record, since the source resumes only on the storage's proof.
+
+**A VM that died in a reboot under the new name** waited for a fence even after `vm recover` (`vm-that-dies-in-a-reboot-under-a-new-name-stays-down`). The agent now takes the same proof of a
+reboot as under one name, if it also has the old name's lock id.
+
+**Left to a fence:** a handover to a host that is both rebooted and renamed. Nobody has given their word there, and a clone with a name of its own looks the same while its original runs on.

@@ -46,6 +46,7 @@ bool Agent::join(const ClusterId& cluster) {
 
 void Agent::on_welcome(const cluster::Welcome& welcome) {
   may_list_ = false;
+  if (welcome.has_former()) registry_.set_former_name(welcome.former().host());
   // An earlier controller may yet store a list that it was sent.
   listed_ = welcome.list_unrecorded() || list_sequence_ > 0 ? std::nullopt : std::optional<std::string>{""};
   if (!welcome.forget_records()) return;

@@ -58,7 +58,7 @@ void Registry::drop_adopted(const VmName& vm) {
 
 Time Registry::advance(Time now) {
   if (updating_ || run_.run() == 0) return kNever;
-  const Time next_look = watch_earlier_runs(now);
+  const Time next_look = std::min(watch_earlier_runs(now), registered_ ? former_name_.advance(now, run_) : kNever);
   if (is_up_to_date()) return next_look;
   if (const Time due = retry_.due(now); now < due) return due;
   updating_ = true;
@@ -150,6 +150,13 @@ bool Registry::has_taken_over(const Run& earlier) const {
          });
 }
 
+// For a run of another name. A host that is renamed keeps its lock id, on its disk.
+bool Registry::had_this_machine(const cluster::Machine& machine) const {
+  // Each name numbers its own runs.
+  const RunNumber of_another_name{UINT64_MAX};
+  return machine.lock_id() == run_.machines(0).lock_id() && listener_.has_taken_over(of_another_name, machine);
+}
+
 // A process keeps the locks that it started with, and the next run must look for it by those.
 void Registry::inherit_locks(const Run& earlier) {
   if (run_.adopted().empty()) return;
@@ -216,10 +223,9 @@ void Registry::on_runs(const Inquiry& inquiry, const Result& result) {
   const uint64_t run = keeper->run();
   // A process that only this agent could have is the one that it asks for, or else has ended.
   const bool is_this_run = keeper->registration() == run_.registration();
-  // A host that is renamed keeps its lock id. Its old list stays, since other claims may still name that run.
+  // Its old list stays, since other claims may still name that run. After a reboot, no lock can bear the name out.
   const auto is_under_old_name = [&](const cluster::Machine& machine) {
-    return machine.boot_id() == run_.machines(0).boot_id() && machine.lock_id() == run_.machines(0).lock_id() &&
-           listener_.has_taken_over(RunNumber{run}, machine);
+    return (machine.boot_id() == run_.machines(0).boot_id() || former_name_.is(host)) && had_this_machine(machine);
   };
   const bool is_ours = host_.is(host) ? is_this_run : std::ranges::all_of(keeper->machines(), is_under_old_name);
   if (is_ours && keeper + 1 == runs.open().end()) return inquiry.verdict(std::nullopt);

@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/lifetime.h"
 #include "baton/claims.pb.h"
+#include "storage/former_name.h"
 #include "storage/retry.h"
 #include "storage/storage.h"
 
@@ -45,6 +46,8 @@ class Registry {
   bool registered() const { return registered_; }
   // An adopted process has ended that a claim may name by an earlier run's token.
   void drop_adopted(const VmName& vm);
+  // The controllers take this machine to have had that name before.
+  void set_former_name(std::string name) { former_name_.set(std::move(name)); }
   // The storage has all that this run has to say of the host's runs.
   bool is_up_to_date() const { return registered_ && !out_of_date_ && !updating_; }
   // Why the last try to write that failed; empty if it did not.
@@ -80,6 +83,7 @@ class Registry {
   void on_own_runs(const Result& result);
   bool has_taken_over(const claims::Runs::Run& earlier) const;
   void ask_about_earlier_runs();
+  bool had_this_machine(const cluster::Machine& machine) const;
   void inherit_locks(const claims::Runs::Run& earlier);
   void finish_update(std::string error);
   Time watch_earlier_runs(Time now);
@@ -107,6 +111,9 @@ class Registry {
   Retry retry_;
   Time next_look_ = Time::min();
   std::map<RunKey, std::vector<std::function<void(bool fenced)>>> questions_;
+  FormerName former_name_{storage_, host_,
+                          [this](const cluster::Machine& machine) { return had_this_machine(machine); },
+                          [this] { listener_.on_registry_news(); }};
   Lifetime lifetime_;
 };
 

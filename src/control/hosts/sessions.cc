@@ -342,6 +342,8 @@ void Sessions::welcome(Session& session, const Host& host) {
   greeting.mutable_welcome()->set_forget_records(session.outdated);
   greeting.mutable_welcome()->set_list_unrecorded(needs_list_from(host, context_) || !session.remembers);
   *greeting.mutable_welcome()->mutable_time() = context_.clock.now();
+  if (const Host* former = context_.fleet.host(host.record.former().host()); former && former->in_service())
+    *greeting.mutable_welcome()->mutable_former() = host.record.former();
   send(session, std::move(greeting));
   session.hello.clear_seen();
 

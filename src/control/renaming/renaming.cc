@@ -2,6 +2,7 @@
 #include "control/renaming/renaming.h"
 
 #include "control/state/keys.h"
+#include "migration/ending.h"
 #include "migration/ownership/generations.h"
 #include "migration/ownership/record.h"
 
@@ -16,6 +17,8 @@ constexpr size_t kMostOwners = 32;
 void inherit_settings(const Host& former, cluster::HostRecord& record, store::Transaction& transaction,
                       Context& context) {
   const std::string& name = record.spec().name();
+  record.mutable_former()->set_host(former.name);
+  record.mutable_former()->set_run(former.record.run());
   *record.mutable_labels_set() = former.record.labels_set();
   *record.mutable_labels_removed() = former.record.labels_removed();
 
@@ -63,6 +66,33 @@ bool follow_rename(cluster::VmRecord& record, const Host& former, const Host& ho
   if (record.owner() != former.name || record.epoch() != copy.epoch()) return false;
   rename_owner(record, host);
   return true;
+}
+
+bool has_succeeded(const Host& host, const Host& former) {
+  const cluster::HostRun& named = host.record.former();
+  const cluster::Machine& here = host.record.machine();
+  const cluster::Machine& there = former.record.machine();
+  return named.host() == former.name && named.run() == former.record.run() && !former.up() && host.up() &&
+         host.accounted_for && !host.unrecorded.cut_short() && !here.boot_id().empty() &&
+         here.boot_id() == there.boot_id() && here.lock_id() == there.lock_id();
+}
+
+bool answer_for_former_name(cluster::VmRecord& record, const Host& former, const Context& context) {
+  if (!context.is_current(record)) return false;
+  const cluster::VmRecord before = record;
+  const auto say = [&](cluster::Change::Kind kind) {
+    cluster::Change change;
+    change.set_kind(kind);
+    change.set_attempt(record.last_attempt());
+    if (kind == cluster::Change::REFUSE) {
+      *change.mutable_ending() = migration::failed_ending(v1::REASON_PEER_LOST, migration::Retry::kMayHelp,
+                                                          "host " + former.name + " was renamed during the attempt");
+    }
+    return migration::apply_change(record, HostName{former.name}, RunNumber{former.record.run()}, change);
+  };
+  const bool refused = say(cluster::Change::REFUSE);
+  context.doubt_refusal(before, record);
+  return say(cluster::Change::RELEASE) || refused;
 }
 
 }  // namespace baton::control

@@ -18,4 +18,11 @@ void rename_owner(cluster::VmRecord& record, const Host& host);
 bool follow_rename(cluster::VmRecord& record, const Host& former, const Host& host, const cluster::Copy& copy,
                    const Context& context);
 
+// Whether `host` joined as the machine of the silent `former`, with no reboot in between, and has listed its processes.
+// Its agent then has every process that the former name's had and that still lives.
+bool has_succeeded(const Host& host, const Host& former);
+// Gives the answers that a restarted agent of `former` would give, for a VM of which it has no process: it refuses the
+// attempt, and is clean. No copy resumes on this alone, since the storage must show that process to have ended too.
+bool answer_for_former_name(cluster::VmRecord& record, const Host& former, const Context& context);
+
 }  // namespace baton::control

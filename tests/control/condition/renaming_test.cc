@@ -1,0 +1,54 @@
+// A handover to a host that is renamed ends, unless the machine may still run the VM.
+#include "tests/control/rig.h"
+
+namespace baton::control {
+namespace {
+
+class RenamedDestinationTest : public Rig {
+ protected:
+  void SetUp() override {
+    start_controllers(2);
+    for (const char* name : {"a", "c", "d"}) add_host(name);
+    add_host("b", {.machine = machine("boot")});
+    add_vm("vm", "a");
+    migrate("vm", "destination: 'b'");
+    arm("vm");
+    host("b").go_silent();
+    host("a").change("vm", cluster::Change::ASK);
+    wait(10s);
+    ASSERT_TRUE(is_in_doubt());
+  }
+
+  static cluster::Machine machine(const std::string& boot) {
+    return parse<cluster::Machine>("mac_addresses: '02:00:00:00:00:01' lock_id: 7 boot_id: '" + boot + "'");
+  }
+  bool is_in_doubt() { return record("vm").attempt().state() == cluster::Attempt::ASKED; }
+};
+
+TEST_F(RenamedDestinationTest, TheAttemptIsRefusedOnceTheNewNameHasNoCopy) {
+  add_host("renamed", {.machine = machine("boot")});
+  wait(3s);
+  EXPECT_FALSE(is_in_doubt());
+  EXPECT_EQ(record("vm").owner(), "a");
+  EXPECT_EQ(record("vm").leftovers_size(), 0);
+}
+
+TEST_F(RenamedDestinationTest, ItStaysInDoubtWhileTheNewNameListsACopy) {
+  v1::HostSpec spec = host("b").spec;
+  spec.set_name("renamed");
+  PuppetHost& renamed = hosts.try_emplace("renamed", *this, spec, machine("boot")).first->second;
+  renamed.stray_vms = 1;
+  renamed.copies = parse<cluster::CopyList>("copies { vm: 'vm' silent: true }");
+  wait(10s);
+  ASSERT_TRUE(renamed.attached);
+  EXPECT_TRUE(is_in_doubt());
+}
+
+TEST_F(RenamedDestinationTest, ACloneOfTheMachineSettlesNothing) {
+  add_host("clone", {.machine = machine("another boot")});
+  wait(10s);
+  EXPECT_TRUE(is_in_doubt());
+}
+
+}  // namespace
+}  // namespace baton::control
