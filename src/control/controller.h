@@ -73,6 +73,8 @@ class Controller {
   void on_host_message(SessionId session, const cluster::HostMessage& message);
   void on_host_lost(SessionId session);
   void on_gossip(const cluster::Gossip& gossip);
+  // Callers are waiting for their handshakes, so a host that is missing may be among them.
+  void on_callers_held_back();
 
   Api& api() { return api_; }
   bool ready() const;

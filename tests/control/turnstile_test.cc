@@ -32,6 +32,7 @@ class TurnstileTest : public ::testing::Test {
   }
 
   void set_shut(bool shut) { turnstile_.set_shut(shut); }
+  bool take_held_back() { return turnstile_.take_held_back(); }
 
   // The number of the next caller to be admitted, or -1 if there is none in that time.
   int next(Duration within = 60s) {
@@ -106,6 +107,18 @@ TEST_F(TurnstileTest, OtherCallersTakeTurnsWithACrowdOfAgents) {
     EXPECT_EQ(next(), 1);
   }
   EXPECT_EQ(next(), 1);
+}
+
+TEST_F(TurnstileTest, SaysWhenItHasHeldACallerBack) {
+  EXPECT_FALSE(take_held_back());
+  for (size_t i = 0; i <= Turnstile::kAdmittedAtOnce; ++i) call(0);
+  open();
+  for (size_t i = 0; i < Turnstile::kAdmittedAtOnce; ++i) ASSERT_EQ(next(), 0);
+  ASSERT_EQ(next(300ms), -1);
+  caught_up_.release();
+  ASSERT_EQ(next(), 0);
+  EXPECT_TRUE(take_held_back());
+  EXPECT_FALSE(take_held_back());
 }
 
 TEST(Turnstile, SaysSoIfThePortIsTaken) {

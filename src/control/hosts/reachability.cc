@@ -29,19 +29,39 @@ Duration Reachability::time_to_call_again() const {
   return pulse.silence + pulse.spread;
 }
 
+// One that lost its place in a large crowd may wait out a call, and then be redirected.
+Duration Reachability::longest_crowd_wait() const {
+  return time_to_call_again() + 2 * Pulse::for_fleet(context_.fleet.hosts().size()).spread;
+}
+
 void Reachability::on_session_changed(const Host& host) {
-  // While a crowd of missing hosts is still arriving, the rest of it is only late.
-  // Those that return from maintenance are no part of it. In a rollout they never stop coming.
+  // Those that return from maintenance are no part of a crowd. In a rollout they never stop coming.
   const bool was_maintained = (host.cordoned() && host.vms.empty()) || host.maintenance == Maintenance::kUnconfirmed;
-  if (doubts_.erase(host.name) > 0 && sessions_.attached(host.name) && !was_maintained) {
+  const auto doubt = doubts_.extract(host.name);
+  if (doubt && sessions_.attached(host.name) && !was_maintained) {
+    const Time now = context_.now();
+    const bool is_new = context_.clock.since(host.record.joined_at()) < time_to_find_us();
+    // While the hosts that were missed with it, or before it, are still arriving, a host is only late. That those which
+    // left after it are back already speaks against it.
+    Time& until = is_new ? crowd_until_ : returning_[std::chrono::floor<std::chrono::seconds>(doubt.mapped().since)];
     // Hosts that have never been here are not missing, so a crowd of them shows only in how fast they come.
-    const Duration earned = std::max(crowd_until_, context_.now()) - context_.now() + kWaitForEachMissing;
-    const Duration wait = std::max<Duration>(earned, kWaitForEachMissing * std::ssize(doubts_));
-    // One that lost its place in a large crowd may wait out a call, and then be redirected.
-    const Duration longest = time_to_call_again() + 2 * Pulse::for_fleet(context_.fleet.hosts().size()).spread;
-    crowd_until_ = context_.now() + std::min(wait, longest);
+    const Duration earned = std::max(until, now) - now + kWaitForEachMissing;
+    until = now + std::min(std::max<Duration>(earned, kWaitForEachMissing * std::ssize(doubts_)), longest_crowd_wait());
+    std::erase_if(returning_, [now](const auto& entry) { return entry.second <= now; });
   }
   suspect(host, time_to_call_again());
+}
+
+void Reachability::on_callers_held_back() {
+  crowd_until_ = context_.now() + longest_crowd_wait();
+}
+
+Time Reachability::excused_from() const {
+  if (context_.now() < crowd_until_) return Time::min();
+  const auto first =
+      std::ranges::find_if(returning_, [this](const auto& each) { return context_.now() < each.second; });
+  // Hosts that lost one controller together are missed over this long.
+  return first == returning_.end() ? kNever : first->first - Pulse::for_fleet(context_.fleet.hosts().size()).silence;
 }
 
 void Reachability::on_host(const Host& host) {
@@ -65,7 +85,7 @@ void Reachability::on_vouched_for(const std::string& host) {
   missing_.erase(host);
   const auto doubt = doubts_.find(host);
   if (doubt == doubts_.end() || sessions_.attached(host)) return;
-  doubt->second = std::max(doubt->second, context_.now() + kVouchLasts);
+  doubt->second = {.due = std::max(doubt->second.due, context_.now() + kVouchLasts), .since = context_.now()};
 }
 
 // Each change of the controllers gives a host more time, and one that keeps restarting would give it all the time in
@@ -85,14 +105,18 @@ void Reachability::suspect(const Host& host, Duration grace) {
   if (attached || !host.up()) missing_.erase(host.name);
   // One that is not accounted for comes up when its list has been taken in.
   if (attached && host.record.unreachable() && host.accounted_for) {
-    doubts_[host.name] = context_.now();
+    doubt(host, context_.now());
     alarm_.ring_soon();
   } else if (!attached && host.up() && membership_.serves(host.spec().rack())) {
-    doubts_[host.name] = std::min(context_.now() + grace, latest_verdict_on(host));
+    doubt(host, std::min(context_.now() + grace, latest_verdict_on(host)));
     alarm_.ring_within(kReviewEvery);
   } else {
     doubts_.erase(host.name);
   }
+}
+
+void Reachability::doubt(const Host& host, Time due) {
+  doubts_.try_emplace(host.name, Doubt{.since = context_.now()}).first->second.due = due;
 }
 
 void Reachability::review() {
@@ -103,14 +127,16 @@ void Reachability::review() {
   const bool may_accuse = context_.healthy() && barrier_.prompt_for() > 0s;
   // A crowd excuses a host only for as long as all of ours could take to arrive, or a trickle would do so for ever.
   const auto ours = static_cast<int64_t>(sessions_.size() + doubts_.size());
-  const Duration excused = context_.now() < crowd_until_ ? 2 * time_to_find_us() + kWaitForEachMissing * ours : 0s;
+  const Duration excuse = 2 * time_to_find_us() + kWaitForEachMissing * ours;
+  const Time excused = excused_from();
   const Duration elapsed = std::min(context_.now() - std::exchange(reviewed_at_, context_.now()), kReviewEvery);
-  for (auto& [name, due] : doubts_) {
+  for (auto& [name, doubt] : doubts_) {
+    auto& [due, since] = doubt;
     if (const auto missing = missing_.find(name); missing != missing_.end())
       missing->second.last_missed_at = context_.now();
     if (due > context_.now() || writes_in_flight_ == kMostWritesInFlight) continue;
     const bool attached = sessions_.attached(name);
-    if (!attached && (!may_accuse || context_.now() < due + excused)) continue;
+    if (!attached && (!may_accuse || (since >= excused && context_.now() < due + excuse))) continue;
     // A store that keeps coming and going would otherwise hide a dead host for good.
     if (!attached && !steady && (missing_[name].overdue += elapsed) < 2 * time_to_find_us()) continue;
     due = context_.now() + 1s;  // Success removes the doubt, by way of on_host.

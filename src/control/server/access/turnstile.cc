@@ -15,6 +15,7 @@ using boost::asio::ip::tcp;
 constexpr size_t kMostWaiting = 2048;
 constexpr Duration kLongWait = 1s;
 constexpr Duration kIdleWait = 100ms;
+constexpr Duration kHeldBack = 200ms;
 
 bool happens(int descriptor, short events, Duration within) {
   pollfd watch{.fd = descriptor, .events = events};
@@ -50,6 +51,7 @@ void Turnstile::open(Server server) {
     for (size_t admitted = 0; !stop.stop_requested();) {
       take_arrivals();
       if (shut_) waiting_.clear();
+      if (!waiting_.empty() && Time::clock::now() > waiting_.front().arrived + kHeldBack) held_back_ = true;
       if (admitted % kAdmittedAtOnce == 0 && waiting_.size() > kAdmittedAtOnce) classify_callers();
       Descriptor connection = admitted % 2 == 0 ? next_but_for_agents() : Descriptor{};
       if (!connection) connection = next_in_line();

@@ -38,6 +38,8 @@ class Turnstile {
   void open(Server server);
   // While it is shut, callers are turned away at once, so that they try another controller. From any thread.
   void set_shut(bool shut) { shut_ = shut; }
+  // Whether a caller has waited long in the line since this was last asked. From any thread.
+  bool take_held_back() { return held_back_.exchange(false); }
 
  private:
   enum class Kind : uint8_t { kYetToSpeak, kAgent, kOther };
@@ -57,6 +59,7 @@ class Turnstile {
   // Newest last.
   std::deque<Caller> waiting_;
   std::atomic<bool> shut_ = false;
+  std::atomic<bool> held_back_ = false;
   std::jthread thread_;
 };
 
