@@ -33,9 +33,9 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A hung QEMU goes unnoticed | Fixed | [Pings](bugs/hung-vm-is-shown-as-running.md) |
 | **Hangs and outages** | | |
 | A store of three does not survive a loss and a restart | Impossible without risking a loss | The restarted disk may be old |
-| Hosts that keep attaching hide a dead one | Open; bounded at three minutes; no fix built | [Crowds](bugs/attaching-hosts-hide-a-dead-one.md) |
+| Hosts that keep attaching hide a dead one | Fixed | [Crowds](bugs/attaching-hosts-hide-a-dead-one.md) |
 | A rollout at 40,000 hosts saturates the planner | Speed; not worked on | [rollouts](rollouts.md) |
-| Cordons by rack or label starve placements | Open; a fix was undone | [The attempt](bugs/rack-cordons-starve-placements.md) |
+| Cordons by rack or label starve placements | Fixed for cordons of up to 64 hosts; open for larger ones | [Scopes](bugs/rack-cordons-starve-placements.md) |
 | Hung storage calls need the agent restarted | Fixed | [A limit on each](bugs/hung-call-outlives-its-mount.md) |
 | `--exec` waits in silence; a lost lease holds its host | Fixed | [Workers](bugs/worker-waits-in-silence-for-an-unreachable-host.md) |
 | Tenants who cut their demand hold a drain back | Fixed; open behind others' queue | [Tenants](bugs/tenants-who-cut-their-demand-hold-a-host-back.md) |
@@ -57,7 +57,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | An operator can have credentials sent to any address | Open; no fix built | [Credentials](bugs/credentials-go-to-any-address.md) |
 | Floods; refused calls are not audited; no encryption at rest; open metrics | Refusals are logged. The rest is open, with no test and no fix tried | [Refusals](bugs/refused-calls-leave-no-trace.md) |
 | **Wrong answers** | | |
-| A VM lands on a cordoned host | Open; a fix was undone | [The attempt](bugs/late-attempt-lands-on-a-cordoned-host.md) |
+| A VM lands on a cordoned host | It is moved on; to keep it off would break its deadline | [Why](bugs/late-attempt-lands-on-a-cordoned-host.md) |
 | Notice is short on a host that joins later | Fixed | [Notice](bugs/notice-is-short-on-a-host-that-joins-later.md) |
 | A group is together unseen; an adopted VM has no policy | Fixed | [Groups](bugs/group-stays-together.md), [policies](bugs/adopted-vm-loses-its-policy.md) |
 | An overloaded planner says that a drain waits for room | Fixed | `tests/control/drain_test.cc` |

@@ -11,4 +11,7 @@
 a migration that met no fault fails, or the deadline is overrun. Landing is kept: the host is not safe to reboot meanwhile, and a drain of it moves the VM on.
 To keep the VM off the host, cancel its migration.
 
-**Tests.** `DrainTest.ACordonKeepsOffAVmThatHasNoTimeToStartAgain` is expected to fail. `MigrationTest.OneThatHasNoTimeToStartAgainLandsAndIsMovedOn` shows that the VM is moved on.
+**Fix.** It lands, and the planner then moves it on with the same limits, once another host has room. That costs the guest a second pause. It stays if an operator chose that
+host, or the cordon is lifted first. Controllers note such a VM in memory as it lands, so it also stays if they all restart before there is room.
+
+**Tests.** `DrainTest.ACordonKeepsOffAVmThatHasNoTimeToStartAgain` and `LateArrivalTest`.

@@ -133,7 +133,6 @@ TEST_F(OverloadTest, ACordonOfARackStopsPlacementsToHostsThatItsWriterDidNotKnow
   EXPECT_FALSE(would_commit(to_b));
 }
 
-// An open bug: see journal/bugs/rack-cordons-starve-placements.md.
 TEST_F(OverloadTest, AStreamOfCordonsOfARackHoldsUpNoMigrationToAnother) {
   store::Transaction cordon;
   store.on_sent = [&](const store::Transaction& sent) {
@@ -146,8 +145,93 @@ TEST_F(OverloadTest, AStreamOfCordonsOfARackHoldsUpNoMigrationToAnother) {
   migrate("vm", "destination: 'b'");
   wait(2s);
   store.on_sent = {};
-  const bool has_begun = record("vm").has_attempt();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_begun), "has_begun");
+  EXPECT_TRUE(record("vm").has_attempt());
+}
+
+// Once there has been a cordon of a rack, placements compare the keys of their own hosts' racks and labels.
+class ScopedCordons : public OverloadTest {
+ protected:
+  void SetUp() override {
+    OverloadTest::SetUp();
+    call(&Api::set_host_labels, "selector { hosts: 'd' } set { key: 'faulty' value: 'yes' }").value();
+    cordon("racks: 'c'");
+  }
+
+  void cordon(const std::string& selector) {
+    call(&Api::cordon_hosts, "selector { " + selector + " } reason: 'test'").value();
+    wait(100ms);
+  }
+  // What a cordon writes, less its record. So the test can store it later, as from a writer whose mirror is old.
+  store::Transaction writes_of_cordon(const std::string& selector) {
+    store::Transaction writes;
+    store.on_sent = [&](const store::Transaction& sent) {
+      if (std::ranges::count(sent.puts, keys::kNewestCordon, &store::Entry::key) > 0) writes.puts = sent.puts;
+    };
+    cordon(selector);
+    store.on_sent = {};
+    std::erase_if(writes.puts, [](const store::Entry& put) { return put.key.starts_with(keys::kCordon); });
+    call(&Api::uncordon_hosts, "selector { " + selector + " }").value();
+    return writes;
+  }
+  void label_b() { call(&Api::set_host_labels, "selector { hosts: 'b' } set { key: 'faulty' value: 'yes' }").value(); }
+  store::Transaction placement_on_b() {
+    store::Transaction placement;
+    store.on_sent = [&](const store::Transaction& sent) {
+      if (std::ranges::count(sent.conditions, keys::kBooking + "b", &store::Condition::key) > 0)
+        placement.conditions = sent.conditions;
+    };
+    call(&Api::cancel_migration, named(migrate("vm", "destination: 'b'"))).value();
+    store.on_sent = {};
+    wait(100ms);
+    std::erase_if(placement.conditions, [](const store::Condition& condition) {
+      return condition.key.starts_with(keys::kVm) || condition.key.starts_with(keys::kMigration);
+    });
+    EXPECT_TRUE(would_commit(placement));
+    return placement;
+  }
+
+  const std::string kFaulty = "labels { key: 'faulty' value: 'yes' }";
+};
+
+TEST_F(ScopedCordons, StopOnlyThePlacementsToTheirOwnHosts) {
+  const store::Transaction to_b = placement_on_b();
+  cordon("racks: 'd'");
+  cordon(kFaulty);
+  EXPECT_TRUE(would_commit(to_b));
+  cordon("racks: 'b'");
+  EXPECT_FALSE(would_commit(to_b));
+}
+
+TEST_F(ScopedCordons, StopAPlacementToAHostThatTheirWriterDidNotKnowToMatch) {
+  const store::Transaction late_cordon = writes_of_cordon(kFaulty);
+  label_b();
+  const store::Transaction to_b = placement_on_b();
+  store.write(late_cordon);
+  EXPECT_FALSE(would_commit(to_b));
+}
+
+TEST_F(ScopedCordons, StopAPlacementToAHostThatComesToMatchMeanwhile) {
+  const store::Transaction to_b = placement_on_b();
+  cordon(kFaulty);
+  label_b();
+  EXPECT_FALSE(would_commit(to_b));
+}
+
+// An open bug: see journal/bugs/rack-cordons-starve-placements.md.
+TEST_F(ScopedCordons, AStreamOfLargeOnesHoldsUpNoPlacementElsewhere) {
+  for (int i = 0; i < 65; ++i) add_host(fmt::format("n{}", i), {.rack = "large"});
+  const store::Transaction to_b = placement_on_b();
+  cordon("racks: 'large'");
+  const bool commits = would_commit(to_b);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commits), "commits");
+}
+
+TEST_F(ScopedCordons, DoNotHideACordonOfAnOlderController) {
+  const store::Transaction to_b = placement_on_b();
+  store.write({.puts = {{keys::kNewestCordon, "c-old"}}});
+  EXPECT_FALSE(would_commit(to_b));
+  cordon("racks: 'd'");
+  EXPECT_FALSE(would_commit(to_b));
 }
 
 }  // namespace

@@ -199,6 +199,23 @@ TEST_F(RolloutTest, ItSaysWhetherAReadyHostAwaitsAWorkerALeaseOrItsOwnReturn) {
   EXPECT_EQ(hosts_in("READY").at(0).worker(), "");
 }
 
+TEST_F(RolloutTest, ItsTimeLeftOverlooksNoNoticeHoweverManyHostsComeFirst) {
+  add_fleet(300, 1, 0);
+  add_host("last");
+  add_vm("db", "last");
+  start("max_hosts: 2");
+  for (int wave = 0; wave < 3; ++wave) {
+    wait(2s);
+    for (const Taken& taken : {take(), take()}) report(taken).value();
+  }
+  wait(1s);
+  ASSERT_TRUE(shown().has_seconds_left());
+  ASSERT_EQ(record("db").owner(), "last");
+  call(&Api::set_vm_policy, named("db") + etag_of_vm("db") + "policy { notice_ms: 3600000 } fields: 'notice_ms'")
+      .value();
+  EXPECT_FALSE(shown().has_seconds_left());
+}
+
 TEST_F(RolloutTest, ItSaysHowLongItHasLeftOnlyWhileItKeepsItsPace) {
   add_fleet(20, 1, 0);
   start("max_hosts: 2");

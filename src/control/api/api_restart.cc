@@ -95,7 +95,8 @@ absl::Status check_restartable(const Parts& parts, const Vm& vm, bool elsewhere)
   if (absl::Status status = migrates ? check_migration(parts, vm, elsewhere) : absl::OkStatus(); !status.ok())
     return status;
   const Condition condition = parts.views.condition_of(vm);
-  if (traits_of(condition).state != v1::Vm::RUNNING && condition != Condition::kHung)
+  using enum Condition;
+  if (std::ranges::count(std::array{kHung, kPaused, kHalted, kUnclaimed, kRunning}, condition) == 0)
     return refused("VM {0} is not running; `baton vm show {0}` says what it waits for", vm.name);
   if (!should_run(record)) {
     return refused(
@@ -115,7 +116,7 @@ absl::Status check_restartable(const Parts& parts, const Vm& vm, bool elsewhere)
 
 // As for a new VM. Once the record names the host, that keeps the room.
 void take_room(Parts& parts, const Vm& vm, const Host& host, Calls::Write& write) {
-  write.transaction.conditions.push_back(parts.context.fleet.no_new_cordons());
+  keep_off_unseen_cordons(write.transaction, host, parts.context.fleet);
   book(write.transaction, host, parts.context);
   keep_apart(write.transaction, vm.record.policy(), host, parts.context.fleet);
   const HoldId hold = parts.placement.hold(vm.name, host, vm.resources, Bytes{}, nullptr);

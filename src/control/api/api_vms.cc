@@ -104,13 +104,14 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   record.set_first_epoch(record.epoch());
   record.set_last_attempt(record.epoch());
 
-  Calls::Write write{.transaction = {.conditions = {fleet.no_new_cordons(), parts.context.store.in_this_timeline()}},
+  Calls::Write write{.transaction = {.conditions = {parts.context.store.in_this_timeline()}},
                      .names = {request.name()},
                      .vm_ids = {record.id()}};
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), parts.context);
   if (absl::Status status = yield_to_later_calls(write, existence_of(request.name()), seen, fleet); !status.ok())
     return status;
   if (absl::Status status = reserve_mac_addresses(write.transaction, record, fleet); !status.ok()) return status;
+  keep_off_unseen_cordons(write.transaction, host, fleet);
   book(write.transaction, host, parts.context);
   if (reserve > 0) parts.spare_room.book_for_vm(write.transaction);
   keep_apart(write.transaction, record.policy(), host, fleet);

@@ -93,9 +93,8 @@ absl::Status add_cordon(store::Transaction& transaction, const v1::Cordon& cordo
     *record.mutable_selector()->mutable_labels() = selector.labels();
   }
   swap_in(transaction, keys::kCordon + cordon.name(), 0, record);
-  // A selector may also match a host that has joined unknown to this mirror.
   if (hosts.size() > kMostHostsBooked || record.selector().ByteSizeLong() > 0) {
-    transaction.puts.push_back({keys::kNewestCordon, cordon.name()});
+    stop_placements(transaction, record, fleet);
   } else {
     for (const auto& host : hosts) stop_bookings(transaction, host);
   }

@@ -9,7 +9,7 @@
 
 namespace baton::control {
 
-// A cordon of more hosts stops every placement that is under way, and not only those to its own hosts.
+// A cordon of up to this many named hosts writes only their bookings.
 inline constexpr size_t kMostHostsBooked = 16;
 
 // INVALID_ARGUMENT if it is too long to show beside a host.

@@ -342,7 +342,7 @@ bool Planner::start(const Vm& vm, const Drain& drain) {
 void Planner::write(const Vm& vm, Course course, store::Transaction transaction) {
   transaction.conditions.push_back(membership_.term());
   if (course.placed) {
-    transaction.conditions.push_back(context_.fleet.no_new_cordons());
+    keep_off_unseen_cordons(transaction, *course.placed, context_.fleet);
     // A write that is held until the next timeline would use up part of a deadline that it has already dated.
     transaction.conditions.push_back(context_.store.in_this_timeline());
     book_to_place(transaction, *course.placed, placement_.has_room_for_two_vms(*course.placed), context_);

@@ -29,4 +29,18 @@ void book_to_place(store::Transaction& transaction, const Host& host, bool leave
 // fails.
 void stop_bookings(store::Transaction& transaction, const std::string& host);
 
+// A cordon of more hosts stops every placement that is under way, wherever that is to.
+inline constexpr size_t kMostHostsOfAScopedCordon = 64;
+
+// The same for a cordon that has a selector, or many hosts. A selector may match a host unknown to this mirror.
+//
+// Each writes keys::kNewestCordon. A *scoped* one also writes its hosts' bookings and a key for each of its racks, or
+// for a label. It leaves the value of the first key as the last scoped cordon did, while any other changes it. So an
+// unchanged value shows that all cordons since were scoped, whichever versions of controller wrote them.
+void stop_placements(store::Transaction& transaction, const cluster::CordonRecord& cordon, const Fleet& fleet);
+
+// Each transaction that gives a host a VM needs both this and a booking, or the VM could land on a host that has been
+// called safe to reboot. Scoped cordons of other racks and labels do not make it fail.
+void keep_off_unseen_cordons(store::Transaction& transaction, const Host& host, const Fleet& fleet);
+
 }  // namespace baton::control

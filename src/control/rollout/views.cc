@@ -156,21 +156,22 @@ uint64_t last_progress(const Rollout& rollout, const ClusterClock& clock) {
   return std::max(working_since(rollout, clock), rollout.report_times.empty() ? 0 : *rollout.report_times.rbegin());
 }
 
-// Whether a VM that it has yet to move must wait for longer than that. Many calls answer with a rollout, so this looks
-// at a bounded number of hosts.
+// Whether a VM that it has yet to move must wait for longer than that. Many calls answer with a rollout, so the answer
+// is kept for about twenty times as long as it takes to find.
 bool tenants_outlast(Duration time, const Rollout& rollout, const Context& context) {
-  for (const auto state : {RolloutHost::EMPTYING, RolloutHost::PENDING}) {
-    size_t tried = 0;
-    for (const std::string& name : rollout.hosts_in[state]) {
-      const Host& host = context.fleet.hosts().at(name);
-      const auto waits = [&](const Vm* vm) {
-        return vm->owner == &host && wait_for_schedule(*vm, rollout, context) > time;
-      };
-      if (std::ranges::any_of(host.vms, waits)) return true;
-      if (++tried == kMostHostsOfOneState) break;
+  constexpr Duration kKeptForEachVm = 20us;
+  const auto& vms = context.fleet.scheduled_vms();
+  const uint64_t now_ms = context.clock.now_ms();
+  Rollout::LastDue& last = rollout.last_due;
+  if (now_ms < last.found_at || now_ms >= last.found_at + to_ms(kKeptForEachVm * std::ssize(vms))) {
+    last = {.found_at = now_ms};
+    for (const Vm* vm : vms) {
+      const Rollout::Member* member = find(rollout.members, vm->owner->name);
+      if (member && (member->state == RolloutHost::PENDING || member->state == RolloutHost::EMPTYING))
+        last.at = std::max(last.at, now_ms + to_ms(wait_for_schedule(*vm, rollout, context)));
     }
   }
-  return false;
+  return last.at > now_ms + to_ms(time);
 }
 
 // Nothing until about a window's worth of hosts have been reported since it has been working.

@@ -202,7 +202,11 @@ const Rollout* Fleet::rollout(const std::string& name) const {
 
 store::Condition Fleet::no_new_cordons() const {
   // An outcome can bring a cordon ahead of the watch, and so ahead of an earlier cordon.
-  return {.key = keys::kNewestCordon, .revision = std::min(newest_cordon_, caught_up_)};
+  return {.key = keys::kNewestCordon, .revision = std::min(newest_cordon_.revision, caught_up_)};
+}
+
+std::string_view Fleet::newest_cordon() const {
+  return newest_cordon_since_ <= caught_up_ ? newest_cordon_.value : std::string_view{};
 }
 
 store::Condition Fleet::no_new_decisions(const std::string& key) const {
@@ -259,7 +263,10 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
     stay_after(recorded, revision);
   }
   if (prefix == keys::kTopic) topics_[key] = std::max(topics_[key], revision);
-  if (key == keys::kNewestCordon) newest_cordon_ = std::max(newest_cordon_, revision);
+  if (key == keys::kNewestCordon && revision > newest_cordon_.revision) {
+    if (!value || *value != newest_cordon_.value) newest_cordon_since_ = revision;
+    newest_cordon_ = {key, value ? *value : "", revision};
+  }
   if (value && key == keys::kQuorum) return apply_quorum(*value, revision);
   if (value && prefix == keys::kUnrecorded) return apply_unrecorded(host_entry(name), *value, revision);
   if (value && key == keys::kProgress) return apply_progress(*value, revision);
@@ -414,6 +421,7 @@ void Fleet::index(const Vm& vm, bool present) {
   }
   if (!vm.record.deleting()) vms_by_missing_in_[vm.record.missing_in()] += step;
   if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
+  if (vm.record.policy().notice_ms() != 0 || vm.record.policy().has_window()) set_member(scheduled_, &vm, present);
   if (vm.record.deleting() || !vm.record.leftovers().empty()) set_member(untidy_, vm.name, present);
   if (vm.record.newly_placed() || vm.record.attempt().state() == cluster::Attempt::ARMED) {
     set_member(to_witness_, {vm.revision, vm.name}, present && vm.record.generation() == generation_);

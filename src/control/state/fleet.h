@@ -277,9 +277,10 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Member>& members() const { return members_; }
   const store::Entry& planner() const { return planner_; }
   // Makes a transaction fail if the mirror lacks a cordon of racks, of labels or of many hosts. Other cordons write
-  // their hosts' bookings. Each transaction that gives a host a VM needs both this and a booking (placement/booking.h),
-  // or the VM could land on a host that has been called safe to reboot.
+  // their hosts' bookings. See also keep_off_unseen_cordons() in placement/booking.h.
   store::Condition no_new_cordons() const;
+  // The value of keys::kNewestCordon, once the watch has brought all that came before that value. Otherwise empty.
+  std::string_view newest_cordon() const;
   // The same for the receipts of calls that wrote this key, which is one of keys::kTopic.
   store::Condition no_new_decisions(const std::string& key) const;
 
@@ -305,6 +306,8 @@ class Fleet : public store::Store::Follower {
   const Names& fenced_hosts() const { return fenced_; }
   // Those that have failed to start, and have not run since.
   const Names& unstartable_vms() const { return unstartable_; }
+  // Those that ask for notice, or have a window.
+  const std::set<const Vm*, ByName>& scheduled_vms() const { return scheduled_; }
   // Those that are being deleted, or have leftovers.
   const Names& untidy_vms() const { return untidy_; }
   // By the VMs whose records name the host, and by the other copies that it lists.
@@ -424,7 +427,9 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, double> progress_;
   Revision progress_revision_ = 0;
   store::Entry planner_;
-  Revision newest_cordon_ = 0;
+  store::Entry newest_cordon_;
+  // The revision at which it was first seen to have its value.
+  Revision newest_cordon_since_ = 0;
   std::map<std::string, Revision> topics_;
   Revision newest_reading_ = 0;
   cluster::QuorumRecord quorum_;
@@ -445,6 +450,7 @@ class Fleet : public store::Store::Follower {
   Names unaccounted_;
   std::set<std::pair<Revision, std::string>> to_witness_;
   Names unstartable_;
+  std::set<const Vm*, ByName> scheduled_;
   Names untidy_;
   Counts vms_by_generation_;
   Counts vms_by_missing_in_;

@@ -47,7 +47,7 @@ inline const std::string kReserveBooking = kMirrored + "reserve-booking";
 inline const std::string kPlanner = kMirrored + "planner";
 inline const std::string kClock = kMirrored + "clock";        // ClockReading
 inline const std::string kProgress = kMirrored + "progress";  // ProgressBoard
-// The name of the last cordon to be made of racks, of labels or of many hosts. See Fleet::no_new_cordons.
+// Written by each cordon of racks, of labels or of many hosts. See placement/booking.h.
 inline const std::string kNewestCordon = kMirrored + "newest-cordon";
 // By a small hash of a topic. Only the revision matters: that of the last call to decide any of it. See
 // Calls::Subjects.

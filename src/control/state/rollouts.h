@@ -70,6 +70,12 @@ struct Rollout {
   // What its selector names.
   std::set<std::string> named_hosts;
   std::set<std::string> named_racks;
+  // For views, in cluster time: when the last VM that it has yet to move may move, and when that was worked out.
+  struct LastDue {
+    uint64_t at = 0;
+    uint64_t found_at = 0;
+  };
+  mutable LastDue last_due;
 
   const v1::Rollout& stored() const { return record.rollout(); }
   // HALTED is never stored. It follows from the steps, so it holds from the very write that fails a host.

@@ -1,7 +1,7 @@
 // Decides whether a host can be rebooted without harming a VM.
 //
 // The records and the host's agent must both say that the host is empty. A cordon keeps it so: every write that gives
-// a host a VM or opens an attempt to it fails if its cordon is newer than the writer's mirror (Fleet::no_new_cordons).
+// a host a VM or opens an attempt to it fails if its cordon is newer than the writer's mirror (placement/booking.h).
 // So once the mirror has caught up with the cordon, it holds every attempt that can still land there.
 #pragma once
 

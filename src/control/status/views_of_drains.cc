@@ -432,9 +432,17 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, Feasibility& fea
   drain.set_vms_total(landing.size());
   drain.set_state(v1::Drain::DRY_RUN);
   const auto for_all = quorum_.is_lost() ? std::optional{voters_are_away(quorum_)} : std::nullopt;
+  const auto add_foreseen = [&](const Vm& vm, const Host& host, v1::Failure failure) {
+    if (landing.contains(vm.name) && !is_in_doubt(vm)) {
+      *failure.mutable_detail() +=
+          fmt::format(". That is once it has landed on host {}; a drain that begins before then may turn it back",
+                      vm.record.attempt().destination());
+    }
+    add_blocker(drain, vm.name, host, failure);
+  };
   std::set<const Vm*> judged;
   for (const auto& [vm, failure] : placement_.rehearse(hosts, landing)) {
-    if (can_leave_its_host(*vm) && judged.insert(vm).second) add_blocker(drain, vm->name, *vm->owner, failure);
+    if (can_leave_its_host(*vm) && judged.insert(vm).second) add_foreseen(*vm, *vm->owner, failure);
   }
   for (const auto& name : hosts) {
     const Host& host = *fleet_.host(name);
@@ -446,7 +454,7 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, Feasibility& fea
       const bool may_land = host.up() && landing.contains(vm->name) && (vm->owner->up() || is_in_doubt(*vm));
       if ((vm->owner != &host && !may_land) || !judged.insert(vm).second) continue;
       const auto obstacle = for_all && can_leave_its_host(*vm) ? for_all : feasibility.obstacle_to(*vm, host);
-      if (obstacle) add_blocker(drain, vm->name, host, *obstacle);
+      if (obstacle) add_foreseen(*vm, host, *obstacle);
     }
     drain.set_vms_total(drain.vms_total() + host.owned);
     allow_for(drain, bytes, lower(reports_.link_rate(name), feasibility.rate_of(host)));
