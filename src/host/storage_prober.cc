@@ -8,6 +8,9 @@ namespace baton::host {
 namespace {
 
 constexpr size_t kMostReads = 64;
+constexpr size_t kMostInspections = 1024;
+// A controller repeats its question every half second, and waits for two.
+constexpr int kMostTimesAsked = 3;
 
 std::vector<std::string> images_of(const v1::QemuSettings& settings) {
   std::vector<std::string> images{settings.kernel(), settings.initrd()};
@@ -33,7 +36,15 @@ void StorageProber::go_on(const cluster::StorageProbe& question, const std::stri
                           std::vector<std::string> images) {
   if (!error.empty() || images.empty()) {
     reading_.erase(question.vm());
-    return answer(question, error);
+    // A process that hangs, or is of 0.3.0, does not answer. So the question is answered without it in the end.
+    const auto awaited = inspecting_.extract(question.vm());
+    const int times = awaited && awaited.mapped().first.id() == question.id() ? awaited.mapped().second + 1 : 1;
+    if (!error.empty() || !question.has_blocker() || times == kMostTimesAsked ||
+        !inspect_process_(VmName{question.vm()}))
+      return answer(question, error);
+    if (inspecting_.size() == kMostInspections) inspecting_.erase(inspecting_.begin());
+    inspecting_[question.vm()] = {question, times};
+    return;
   }
   const std::string path = fmt::format("{}/{}", qemu::kImageFolder, images.back());
   images.pop_back();
@@ -46,6 +57,18 @@ void StorageProber::go_on(const cluster::StorageProbe& question, const std::stri
     go_on(answer, path + " is missing", {});
   };
   registry_.storage().look_for(path, lifetime_.guard(std::move(on_result)));
+}
+
+void StorageProber::on_inspected(const VmName& vm, const vm::Event& event) {
+  auto awaited = inspecting_.extract(vm.value);
+  if (!awaited) return;
+  if (!event.inspected().empty()) {
+    v1::Failure& blocker = *awaited.mapped().first.mutable_blocker();
+    blocker.set_reason(v1::REASON_VM_BLOCKED);
+    blocker.set_detail(event.inspected());
+    blocker.set_advice(event.remedy());
+  }
+  answer(awaited.mapped().first, "");
 }
 
 void StorageProber::answer(const cluster::StorageProbe& question, const std::string& error) {

@@ -46,6 +46,7 @@ void VmLoop::serve() {
     sleep();
     if (machine_) machine_->on_wake(poller_);
     if (sender_) sender_->on_wake();
+    if (inspection_) answer_inspection();
     if (devices_) devices_->on_wake(poller_, handover_);
     if (!serve_agent()) return;
     if (auto loading = receiver_ ? receiver_->on_wake() : std::nullopt) {
@@ -70,6 +71,7 @@ void VmLoop::sleep() {
   agent_.watch(poller_);
   if (machine_) machine_->watch(poller_);
   if (sender_) sender_->watch(poller_);
+  if (inspection_) inspection_->watch(poller_);
   if (receiver_) receiver_->watch(poller_);
   if (devices_) devices_->watch(poller_, handover_);
   if (devices_) device_port_->watch(poller_);
@@ -96,6 +98,7 @@ bool VmLoop::serve_agent() {
   if (agent_.take_successor()) handover_.on_new_agent();
   for (vm::Command command; agent_.take(command);) {
     if (command.has_die()) std::raise(SIGKILL);
+    if (command.has_inspect() && sender_ && !inspection_) inspection_.emplace(machine_->images());
     // The answer waits for QEMU's; see starting().
     if (command.has_ping() && receiver_) machine_->monitor().post({.name = "query-status"});
     if (command.has_stand_down() && sender_) machine_->stop_insisting();
@@ -115,6 +118,17 @@ void VmLoop::ping_qemu(const vm::Command& ping) {
   };
   machine_->disks().count_requests(machine_->monitor());
   machine_->monitor().post({.name = "query-status", .on_return = on_return});
+}
+
+// It makes the check with which each attempt begins. Trouble with no remedy is the storage's, and may pass.
+void VmLoop::answer_inspection() {
+  const std::optional<NameCheck::Result> result = inspection_->take_result();
+  if (!result) return;
+  inspection_.reset();
+  vm::Event event;
+  event.set_inspected(result->remedy.empty() ? "" : result->trouble);
+  event.set_remedy(result->remedy);
+  agent_.tell(event);
 }
 
 // Its host may have claimed the guest already. Without this word the source could then not resume.

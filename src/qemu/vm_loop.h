@@ -36,6 +36,7 @@ class VmLoop final : private handover::Backend {
   void set_priority();
   bool serve_agent();
   void ping_qemu(const vm::Command& ping);
+  void answer_inspection();
   void make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised, bool incoming);
   void make_senders();
   const hypervisor::SharedLayout& shared() { return devices_ ? devices_->shared() : *own_window_; }
@@ -60,6 +61,7 @@ class VmLoop final : private handover::Backend {
   std::unique_ptr<Sender> sender_;
   std::unique_ptr<WholeReceiver> whole_receiver_;
   std::unique_ptr<WholeSender> whole_sender_;
+  std::optional<NameCheck> inspection_;
   handover::Handover handover_{*this};
   bool in_pause_ = false;
   bool pinging_qemu_ = false;

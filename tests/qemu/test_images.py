@@ -69,6 +69,18 @@ def await_refusal_by_host_1(cluster, vm):
     eventually(lambda: guest.qemu_pids() == qemus, "only the first QEMU to be left")
 
 
+def test_a_dry_run_names_an_image_that_was_replaced_or_is_gone_until_it_is_back(cluster, images):
+    create(cluster, "db", *EVERY_KIND)
+    dry_run = lambda status: cluster.run("drain", "host-0", "--dry-run", *PATIENT, status=status).stdout
+    dry_run(0)
+    kept = replace_with_a_copy(images / "shared.raw")
+    assert "shared.raw is no longer the file" in dry_run(1)
+    (images / "shared.raw").unlink()
+    assert "shared.raw is missing" in dry_run(1)
+    kept.rename(images / "shared.raw")
+    dry_run(0)
+
+
 @pytest.mark.parametrize("name", ["kernel", "initrd", "db.raw", "shared.raw"])
 def test_a_guest_does_not_move_while_a_name_leads_to_another_file(cluster, images, name):
     create(cluster, "db", *EVERY_KIND)

@@ -19,10 +19,12 @@ StorageProbes::StorageProbes(Context& context, const Membership& membership, Ses
       gossiper_(gossiper),
       alarm_(context.timers, [this] { repeat(); }) {}
 
-std::shared_ptr<const StorageProbes::Probe> StorageProbes::ask(const std::string& host, const std::string& vm) {
+std::shared_ptr<const StorageProbes::Probe> StorageProbes::ask(const std::string& host, const std::string& vm,
+                                                               bool for_blocker) {
   auto probe = std::make_shared<Probe>(Probe{.asked_at = context_.now()});
   probe->message.set_host(host);
   probe->message.set_vm(vm);
+  if (for_blocker) probe->message.mutable_blocker();
   probe->message.set_id(context_.new_id());
   asked_[probe->message.id()] = probe;
   send(probe->message);

@@ -20,7 +20,8 @@ class StorageProbes {
 
   StorageProbes(Context& context, const Membership& membership, Sessions& sessions, Gossiper& gossiper);
 
-  std::shared_ptr<const Probe> ask(const std::string& host, const std::string& vm);
+  // With `for_blocker`, the VM's owner also asks its process whether the images are still the files that it has open.
+  std::shared_ptr<const Probe> ask(const std::string& host, const std::string& vm, bool for_blocker = false);
   // From a host that is attached here.
   void on_answer(const Host& host, const cluster::StorageProbe& answer);
   void on_gossip(const cluster::Gossip& gossip);

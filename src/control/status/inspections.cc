@@ -52,7 +52,7 @@ void Inspections::advance(Batch& batch) {
   });
   for (; !batch.unasked.empty() && batch.asked.size() < kMostAsked; batch.unasked.pop_front()) {
     const Vm* vm = context_.fleet.vm(batch.unasked.front());
-    if (vm && has_images_open(*vm)) batch.asked.push_back(probes_.ask(vm->owner->name, vm->name));
+    if (vm && has_images_open(*vm)) batch.asked.push_back(probes_.ask(vm->owner->name, vm->name, /*for_blocker=*/true));
   }
 }
 
@@ -70,7 +70,7 @@ void Inspections::take(const cluster::StorageProbe& answer) {
   const Vm* vm = context_.fleet.vm(answer.vm());
   if (!vm || vm->owner->name != answer.host()) return;
   v1::Failure defect = answer.blocker();
-  if (!answer.has_blocker() && !answer.error().empty()) {
+  if (defect.reason() == v1::REASON_NONE && !answer.error().empty()) {
     defect.set_reason(v1::REASON_PEER_LOST);
     defect.set_detail("host " + answer.host() + " has trouble with the shared storage: " + answer.error());
     defect.set_advice("check that host's --storage-dir");
