@@ -4,7 +4,7 @@ baton_library(baton_qemu_settings SOURCES settings/levels.cc settings/settings.c
 
 # An agent asks QEMU what it can do.
 baton_library(baton_qemu_probe
-  SOURCES process/confinement.cc machine/image_file.cc process/launch.cc machine/monitor.cc machine/old_process.cc
+  SOURCES process/confinement.cc machine/image_file.cc process/launch.cc machine/monitor.cc
           machine/probe.cc network/links.cc
   USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json)
 

@@ -281,7 +281,7 @@ bool Sessions::may_replace(Session& session, const Host& host) {
            "the host's fence is from before the store was restored, and another machine may have had the name since. "
            "If every other machine of this name is powered off, fence the host again");
   } else if (answered) {
-    refuse(session, host, hello.answer().obstacle());
+    refuse(hello, host, hello.answer().obstacle());
   } else if (!hello.has_machine()) {
     refuse(session, host, "it cannot tell whether VMs of the last run are left. If that run is powered off, fence it");
     close(session);
@@ -312,13 +312,19 @@ bool Sessions::is_name_free(const Host& host) const {
 }
 
 void Sessions::refuse(const Session& session, const Host& host, std::string_view why) {
+  cluster::ControllerMessage message;
+  message.set_refused(std::string(why));
+  context_.network.send(session.id, std::move(message));
+  refuse(session.hello, host, why);
+}
+
+void Sessions::refuse(const cluster::Hello& hello, const Host& host, std::string_view why) {
   cluster::RefusedAgent agent;
   agent.set_host(host.name);
   agent.set_run(host.record.run());
   // A host that the backup has as removed may have joined again since. Nothing else waits for its report.
-  agent.set_holds_vms(session.hello.processes() > 0 || (host.record.removed() && !host.accounted_for));
-  agent.set_why(
-      fmt::format("the agent at {} may not run as {}: {}", session.hello.spec().peer_address(), host.name, why));
+  agent.set_holds_vms(hello.processes() > 0 || (host.record.removed() && !host.accounted_for));
+  agent.set_why(fmt::format("the agent at {} may not run as {}: {}", hello.spec().peer_address(), host.name, why));
   listener_.on_agent_refused(agent);
 }
 
