@@ -11,7 +11,8 @@
 a migration that met no fault fails, or the deadline is overrun. Landing is kept: the host is not safe to reboot meanwhile, and a drain of it moves the VM on.
 To keep the VM off the host, cancel its migration.
 
-**Fix.** It lands, and the planner then moves it on with the same limits, once another host has room. That costs the guest a second pause. It stays if an operator chose that
-host, or the cordon is lifted first. Controllers note such a VM in memory as it lands, so it also stays if they all restart before there is room.
+**Also tried:** letting it land, and having the planner move it on with the same limits (`drain/late_arrivals.h` in be4f3715). The test below then passed. But the new migration did not say why it
+existed, and in 4 seeds the simulator rightly took it for a call that had taken effect twice. The audit and the recorder have no such kind of migration either. It needs a field of `v1.Migration`, as a move that makes room has, and a rule for it
+in all three checkers. It also costs the guest a second pause, and bends the promise that a cordon moves no VM.
 
-**Tests.** `DrainTest.ACordonKeepsOffAVmThatHasNoTimeToStartAgain` and `LateArrivalTest`.
+**Tests.** `DrainTest.ACordonKeepsOffAVmThatHasNoTimeToStartAgain` is expected to fail. `MigrationTest.OneThatHasNoTimeToStartAgainLandsAndIsMovedOn` shows that the VM is moved on.

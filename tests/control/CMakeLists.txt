@@ -1,6 +1,6 @@
 baton_test(control_test
   SOURCES allocator_test.cc api_test.cc backend_test.cc
-          claims_test.cc condition/blockers_test.cc condition/dead_hosts_test.cc condition/late_arrivals_test.cc
+          claims_test.cc condition/blockers_test.cc condition/dead_hosts_test.cc
           condition/renaming_test.cc events/events_test.cc
           default_deadline_test.cc
           clock_test.cc cordon_test.cc drain_forecast_test.cc drain_test.cc fleet_test.cc
