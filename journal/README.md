@@ -14,6 +14,10 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
   [what-opens-a-disk](what-opens-a-disk.md): every such place, and why its evidence cannot be stale
 - [retiring-old-programs](retiring-old-programs.md): how programs from before 0.3.0 are told and refused, and which known issues went with them
 - [what-a-guest-needs-of-its-network](what-a-guest-needs-of-its-network.md): MTUs and offloads as levels that placement compares, and taps that stay on their bridge
+- [refusals-that-name-their-cause](refusals-that-name-their-cause.md): agents that were turned away in silence, and lists and labels as people save them
+- [which-storage](which-storage.md): an id for each storage, and when a host may change it
+- [trusting-a-mount](trusting-a-mount.md): which mounts are refused, which are made safe, and a dead host's locks
+- [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, and one timing for each host
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
 - [what-was-taken-from-the-refused-work](what-was-taken-from-the-refused-work.md): fixes without the features that they came with
 
@@ -56,6 +60,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
 - [against-virsh](against-virsh.md): real guests against their targets and `virsh migrate`, and where a blackout goes
 - [comparing-memory-under-kvm](comparing-memory-under-kvm.md): hashing before KVM writes to an arriving guest, and naming the pages that differ
+- [syncing-disks](syncing-disks.md): making QEMU's syncs for it, so that a flush ahead hides no error and freezes no guest; the cache mode after a move
 - [qemu-process](qemu-process.md): real guests: carrying QEMU's stream, undoing a pause, keeping a disk whole, and what is left to do
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM

@@ -12,8 +12,7 @@ class StorageProber {
   // Asks the VM's process, whose answer goes to on_inspected(). Returns false if there is none to ask.
   using Inspect = std::function<bool(const VmName&)>;
 
-  StorageProber(const storage::Registry& registry, std::function<void(cluster::HostMessage)> send,
-                Inspect inspect_process)
+  StorageProber(storage::Registry& registry, std::function<void(cluster::HostMessage)> send, Inspect inspect_process)
       : registry_(registry), send_(std::move(send)), inspect_process_(std::move(inspect_process)) {}
 
   // The answer rests on a read that began after the question came. It may not come, so the controller asks again.
@@ -25,7 +24,7 @@ class StorageProber {
   void go_on(const cluster::StorageProbe& question, const std::string& error, std::vector<std::string> images);
   void answer(const cluster::StorageProbe& question, const std::string& error);
 
-  const storage::Registry& registry_;
+  storage::Registry& registry_;
   std::function<void(cluster::HostMessage)> send_;
   Inspect inspect_process_;
   // The VMs whose folders are being read. Reads of a mount that hangs must not pile up.

@@ -91,10 +91,10 @@ class Reports : public Fleet::Listener {
   std::string warning_on(const Vm& vm) const;
   // That warning is that its present process does not answer.
   bool is_unresponsive(const Vm& vm) const;
-  // Null unless an inspection of its present process has just found one.
-  const v1::Failure* defect_of(const Vm& vm) const;
   // Null unless that warning is that its present process answers, but its guest does not run.
   const v1::Halt* halt_of(const Vm& vm) const;
+  // Null unless an inspection of its present process has just found one.
+  const v1::Failure* defect_of(const Vm& vm) const;
   // No migration starts from such a host, since it could not be told its deadline.
   bool awaits_clock_of(const Host& host) const;
   const SendRates& present_rates() const { return present_rates_; }
