@@ -38,6 +38,7 @@ class VmLoop final : private handover::Backend {
   bool serve_agent();
   void follow_claim();
   void ping_qemu(const vm::Command& ping);
+  void answer_inspection();
   void make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised, bool incoming);
   void make_senders();
   const hypervisor::SharedLayout& shared() { return devices_ ? devices_->shared() : *own_window_; }
@@ -62,6 +63,7 @@ class VmLoop final : private handover::Backend {
   std::unique_ptr<Sender> sender_;
   std::unique_ptr<WholeReceiver> whole_receiver_;
   std::unique_ptr<WholeSender> whole_sender_;
+  std::optional<NameCheck> inspection_;
   handover::Handover handover_{*this};
   ClaimWatch claim_watch_{arguments_.image_dir.parent_path(), arguments_.vm};
   bool in_pause_ = false;
