@@ -8,10 +8,10 @@ from lab.machines import HOSTS, on
 from lab.scenario import check, gist, say
 
 # Linux never uses the first page.
-SCRIBBLE = """import glob, os, sys, time
+SCRIBBLE = """import glob, itertools, os, time
 files = [fd for fd in glob.glob("/proc/[0-9]*/fd/*") if "guest-memory" in os.path.realpath(fd)]
 with open(files[0], "r+b", buffering=0) as memory:
-    for number in range(3000):
+    for number in itertools.count():
         os.pwrite(memory.fileno(), number.to_bytes(8, "little"), 0xFF0)
         time.sleep(0.1)"""
 
