@@ -14,7 +14,8 @@
 namespace baton::service {
 namespace {
 
-constexpr uint64_t kCallTimeoutUs = 2'000'000;
+// logind may first have to start polkitd.
+constexpr uint64_t kCallTimeoutUs = 10'000'000;
 constexpr Duration kRetryAfter = 60s;
 
 // Logs why, if there is none to be had.

@@ -2,6 +2,7 @@
 
 from lab import REPOSITORY
 from lab.cluster import await_hosts, baton
+from lab.commands import until
 from lab.guests import SLOW, a_guest, unharmed
 from lab.machines import HOSTS, boot_id, on
 from lab.scenario import check, gist, say
@@ -10,6 +11,7 @@ from lab.scenario import check, gist, say
 def main() -> None:
     boots = {boot_id(host) for host in HOSTS}
     with a_guest(24, "host-0", words="fill=4"), unharmed(24):
+        until("the agent holds its lock", lambda: "baton-host" in on("host-0", "systemd-inhibit --list").stdout, 120)
         refused = on("host-0", "systemctl reboot --check-inhibitors=yes", check=False)
         assert refused.returncode == 1 and "inhibit" in refused.stdout, refused.stdout
         command = f'{REPOSITORY}/scripts/lab reboot "$BATON_HOST"'
