@@ -78,6 +78,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [bugs](bugs.md): each one, and what found it; and [suspicions](suspicions.md)
 - [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md), [promise-checks](promise-checks.md)
 - [emulating-a-network](emulating-a-network.md): delay, loss and tenants without netem, checked with plain TCP
+- [the-lab](the-lab.md): KVM, NFS and real reboots with no hardware, and what Debian 13 took
 - [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped
 - [the-manual](the-manual.md): which pages there are, and what went beside the code
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)

@@ -1,0 +1,26 @@
+# The lab, and Debian 13
+
+**The problem.** No test had used KVM, NFS, systemd or a host that really reboots, and no machine to hand could run a KVM guest. A first trial on emulated
+hosts found five bugs at once; they are `tests/lab/incidents`. Times below are from a 32-core machine at a load of 80 to 140.
+
+| Choice | Tried first | Why |
+| --- | --- | --- |
+| QEMU 11.1 as the emulator, unpacked from Debian 13's backports | The machine's own 10.0 | Under 10.0 a host that ran guests reset without a word, 3 times in 40 minutes |
+| A fresh lab for each run, at about two minutes each | One lab for all | An NFS server's grace or a dead host's lease lasted 90 s into the next scenario, and a spoiled run could spoil the next |
+| Plain scripts with an exit status | Not tried: pytest | It has no outcome for a spoiled run, and CI's would have to be kept from collecting them |
+| The store and controller outside the emulator | | They are not what is being tried, and emulated they would starve |
+| A disk has the package's libraries, and each start installs the package | | A disk takes 2.5 to 5 minutes to make, and so must outlast a commit |
+| A disk for each QEMU | QEMU 10 unpacked in `/opt`, beside 11.1 | A host then finds and confines its QEMU as a real one would |
+
+**Spoiled runs.** In the first trials, guests reset by themselves while their dirty log was on: a plain QEMU's that wrote fast and migrated without end did so 4 times in 8 minutes.
+The lab cannot tell such a reset from one that Baton has caused by damaging a guest. So it never counts one as a pass or runs it again, and prints plain QEMU's rate beside Baton's.
+`kvm_amd npt=0` was no way out, since no guest then booted.
+
+**Debian 13** needed no change to the C++ to build. What it took:
+
+- `libboost-dev` and the default Clang, so `packages.txt` has sections for each release. Its own QEMU is new enough, so backports are used only where apt's candidate is too old.
+- etcd 3.5's `.proto` files have moved. They are compiled under their names of 3.4, so no `#include` differs.
+- Its cloud kernel is packed with zstd, has virtio's core built in, and compresses its modules, each of which broke `scripts/build-guest`.
+- On its emulated hosts, logind took over 2 s to answer while polkitd started, and the agent then went a minute without its lock against shutdown. It now waits 10 s.
+
+Not explained: a source with Linux 7.3 copied a guest at a seventh of the rate of one with 6.1, with both of its emulated cores busy, half of that in the kernel.
