@@ -23,4 +23,5 @@ The lab cannot tell such a reset from one that Baton has caused by damaging a gu
 - Its cloud kernel is packed with zstd, has virtio's core built in, and compresses its modules, each of which broke `scripts/build-guest`.
 - On its emulated hosts, logind took over 2 s to answer while polkitd started, and the agent then went a minute without its lock against shutdown. It now waits 10 s.
 
-Not explained: a source with Linux 7.3 copied a guest at a seventh of the rate of one with 6.1, with both of its emulated cores busy, half of that in the kernel.
+**A busy machine fails scenarios.** The first run of `from-debian-12-to-13` met a load that rose from 100 to 316. Its second move took 165 s, and its third was given up as `stalled` at
+500 KiB/s, with the guest unharmed. Both slow sources had Linux 7.3, but the destination with 6.1 was starved as well.
