@@ -24,4 +24,5 @@ The lab cannot tell such a reset from one that Baton has caused by damaging a gu
 - On its emulated hosts, logind took over 2 s to answer while polkitd started, and the agent then went a minute without its lock against shutdown. It now waits 10 s.
 
 **A busy machine fails scenarios.** The first run of `from-debian-12-to-13` met a load that rose from 100 to 316. Its second move took 165 s, and its third was given up as `stalled` at
-500 KiB/s, with the guest unharmed. Both slow sources had Linux 7.3, but the destination with 6.1 was starved as well.
+500 KiB/s, with the guest unharmed. Its later moves, from QEMU 11.1 back to 10, have therefore not been seen to succeed. Linux 7.3 was the first suspect, but
+`compared-memory` then stalled in the same way on hosts with 6.1, at a load of about 150, having passed at 80. Neither has been run on a quiet machine.
