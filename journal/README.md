@@ -19,6 +19,9 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [trusting-a-mount](trusting-a-mount.md): which mounts are refused, which are made safe, and a dead host's locks
 - [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, and one timing for each host
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
+- [marking-before-confirming](marking-before-confirming.md): why a simulated guest's write waits for the shared storage
+- [false-fences](false-fences.md): how a real guest with no agent learns that it has been replaced
+- [ending-a-rollouts-command](ending-a-rollouts-command.md): when the worker and its watchdogs are all killed
 - [what-was-taken-from-the-refused-work](what-was-taken-from-the-refused-work.md): fixes without the features that they came with
 
 **The drain**

@@ -14,6 +14,7 @@
 // the shared one then says on which side the guest goes on, whoever dies. tests/spin/real_guest.pml checks that.
 #pragma once
 
+#include "storage/journal_mark.h"
 #include "storage/registry.h"
 
 namespace baton::storage {
@@ -48,12 +49,16 @@ class Claimant {
 
   // The host has a process of the VM, or is about to. `process` has the fields that the process remembers.
   void on_process(claims::Holder process);
-  // That process is to start from the record's journal, which holds so many inputs. See journal_marks.h.
+  // That process is to start from the record's journal, which holds so many inputs. See journal_mark.h.
   void on_journal(const cluster::VmRecord& record, uint64_t length);
   // That process is to write these images, so kStart is not met while an earlier one's lock is on any of them.
   void on_disks(std::vector<std::string> images) { disks_to_check_ = std::move(images); }
   // The process will never run the VM again, though it may have yet to exit.
   void record_end(const claims::End& end);
+  // A destination that this host's claim may name will never get its grant. That is its end, whatever its host says.
+  void record_no_grant(const claims::Holder& destination);
+  // The process has read a claim that leaves it out, so the one that this host remembers is not the newest.
+  void on_overtaken();
   // The process has exited, or will never be launched. That may be an adopted one that never said what it was.
   void on_process_ended();
   // Other hosts' ends that the record carries. Each stays true whatever the store loses, since no token is used twice.
@@ -116,7 +121,7 @@ class Claimant {
   };
 
   struct Journal {
-    std::string mark_file;
+    MarkFiles files;
     uint64_t length = 0;
   };
 
@@ -147,7 +152,7 @@ class Claimant {
   void inquire();
   void read_earlier(uint64_t number);
   void read_end(const claims::Holder& holder);
-  void read_mark();
+  void check_journal();
   void prepare_to_arrive();
   void discard_draft();
   void check_disk();
@@ -171,7 +176,7 @@ class Claimant {
   // A source has been told to name the process, and its claim may yet appear.
   bool announced_ = false;
   bool stale_ = false;
-  std::vector<Journal> marks_to_check_;
+  std::optional<Journal> journal_to_check_;
   std::vector<std::string> disks_to_check_;
   bool is_new_here_ = false;
   bool checking_ = false;

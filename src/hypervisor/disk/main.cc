@@ -70,6 +70,7 @@ class Server {
       case DiskCall::kStorageRehearse:
       case DiskCall::kStorageLookForLock:
       case DiskCall::kStorageExamineMount:
+      case DiskCall::kStorageExtend:
         result = storage::serve_call(call, given);
         return true;
     }

@@ -25,12 +25,15 @@ class Custody {
 
   void on_view(Time now, const cluster::RecordView& view);
   void on_reply(Time now, const cluster::ChangeReply& reply);
+  void on_appended(const journal::Appended& appended, Actions& actions);
   // A new stream to a controller has begun. `listed`: its list of this host's records had this one.
   void on_attached(bool listed);
   // The store has lost writes, so every view so far may be wrong. This ends the attempt, if there is one.
   void forget_record();
   void on_vm_event(Time now, const vm::Event& event, Actions& actions);
   void on_vm_exit(Time now, Actions& actions);
+  // The process has stopped answering pings. That holds until it answers one.
+  void on_unresponsive() { unresponsive_ = true; }
   // An operator's order. It does nothing unless that is this copy, and the records still do not account for it.
   void end_unrecorded(const cluster::Copy& copy, Actions& actions);
   // Call after any event, to this or to its source or destination, and at the time that it returns.
@@ -61,7 +64,10 @@ class Custody {
   const std::string& started_from() const { return standing_.from(); }
   uint64_t process_epoch() const { return standing_.epoch(); }
   const std::string& trouble() const { return trouble_; }
-  const cluster::ClaimObstacle& claim_obstacle() const { return claim_.obstacle(); }
+  // What keeps the VM from starting, moving or confirming a write. Its `why` is empty if nothing does.
+  const cluster::ClaimObstacle& claim_obstacle() const {
+    return claim_.obstacle().why().empty() ? journal_.obstacle() : claim_.obstacle();
+  }
   // The source has asked for a turn to pause, and must get none until the storage has answered this host.
   bool withholds_turn(Time now) const;
   // It would get none for that reason, if it asked.
@@ -88,6 +94,10 @@ class Custody {
   void on_found(Time now, const vm::Standing& standing, Actions& actions);
   void on_guest_gone(const vm::Event& event, Actions& actions);
   void lose_attempt(Actions& actions);
+  void withhold_grant();
+  // For the record's attempt, when the process has given up or is gone.
+  Change settle_attempt() const;
+  bool grant_is_withheld() const;
   void record_powered_off();
   void record_never_ran(uint64_t attempt);
   Time advance_attempt(Time now, const Flow& flow, Actions& actions);
@@ -132,6 +142,8 @@ class Custody {
   Change change(Change::Kind kind, uint64_t attempt) const;
   bool record_holds(AttemptNumber attempt) const { return attempt.is(record().attempt().number()); }
   bool owns() const;
+  // Null unless the process may append to its journal.
+  const cluster::VmRecord* record_for_journal() const { return owns() && claim_.holds() ? &record() : nullptr; }
   // See describes() in generations.h.
   bool record_describes(const vm::Standing& process) const;
   bool record_describes_process() const { return record_describes(standing_); }
@@ -157,6 +169,7 @@ class Custody {
 
   Process process_ = Process::kNone;
   vm::Standing standing_;
+  bool unresponsive_ = false;
   // Which copy a process is that has not said so itself; and the last whose guest switched itself off.
   std::optional<vm::Standing> identified_;
   std::optional<vm::Standing> powered_off_;
@@ -194,7 +207,9 @@ class Custody {
   uint64_t joined_ = 0;
   std::unique_ptr<Source> source_;
   std::unique_ptr<Destination> destination_;
-  // How that attempt ended here.
+  // An attempt that this agent has ended without its process's promise, and for which no grant will ever be sent.
+  uint64_t withheld_ = 0;
+  // How the newest attempt ended here.
   std::optional<cluster::Ending> ending_;
   bool owes_over_ = false;
   // A handover that an earlier agent left in doubt. Unless the VM resumes here, its destination measures it.
