@@ -19,6 +19,9 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [trusting-a-mount](trusting-a-mount.md): which mounts are refused, which are made safe, and a dead host's locks
 - [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, and one timing for each host
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
+- [marking-before-confirming](marking-before-confirming.md): why a simulated guest's write waits for the shared storage
+- [false-fences](false-fences.md): how a real guest with no agent learns that it has been replaced
+- [ending-a-rollouts-command](ending-a-rollouts-command.md): when the worker and its watchdogs are all killed
 - [what-was-taken-from-the-refused-work](what-was-taken-from-the-refused-work.md): fixes without the features that they came with
 
 **The drain**
@@ -88,6 +91,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [bugs](bugs.md): each one, and what found it; and [suspicions](suspicions.md)
 - [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md), [promise-checks](promise-checks.md)
 - [emulating-a-network](emulating-a-network.md): delay, loss and tenants without netem, checked with plain TCP
+- [the-lab](the-lab.md): KVM, NFS and real reboots with no hardware, and what Debian 13 took
 - [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped
 - [the-manual](the-manual.md): which pages there are, and what went beside the code
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)

@@ -8,17 +8,17 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | **Double runs and lost data** | | |
 | A real guest reboots if its destination dies before the grant | Fixed; open between the claim and the run | [claiming-before-running](claiming-before-running.md) |
 | A VM on an agent of 0.1.0 has no claim | Retired | That agent is [refused](retiring-old-programs.md) |
-| A copy whose claim is refused runs on | Fixed once its agent reads the claim; otherwise impossible | [It is paused](bugs/refused-copy-runs-on.md), but [not with no agent](bugs/falsely-fenced-guest-writes-its-disk.md) |
+| A copy whose claim is refused runs on | Fixed | [It is paused](bugs/refused-copy-runs-on.md), and a real guest [needs no agent for that](false-fences.md) |
 | A rollback revives a corrected adoption | Impossible | The correction is a change since the backup. Claims prevent the double run |
-| An unseen rollback starts an old journal | Fixed by a refusal, unless no write was marked | [Marks](bugs/unseen-rollback-starts-an-old-journal.md) |
+| An unseen rollback starts an old journal | Fixed by a refusal | [Marks](marking-before-confirming.md) |
 | With repeated epochs, a hidden paused copy resumes | Fixed; older processes are [refused](retiring-old-programs.md) | [First tokens](bugs/hidden-paused-copy-resumes.md) |
 | Zeros pass for the torn end of a lone member's log | Fixed | [Within the log](bugs/store-of-one-cuts-its-log.md), and [at its end](bugs/zeros-end-a-lone-members-log.md) |
 | The store's checks miss a bad erasure or a lost write | Fixed | [One rule for each kind](guarding-a-members-database.md); [a short copy](bugs/short-copy-passes-a-disk-that-missed-the-commit.md), [an unchecked disk](bugs/paused-supervisors-disk-founds-without-a-write.md), [a lagging member](bugs/lagging-member-answers-from-a-bad-copy.md) |
 | Controllers of 0.1.0 displace a put; old damage gets a checksum | Impossible | Those are the old programs' writes, which have no checksum |
 | **A VM or host is ended or stranded** | | |
-| A sound host is cut in a slow reboot, or with its agent down | Fixed; impossible after a crash | [It looks hung](bugs/slow-boot-after-a-crash-is-cut.md) |
-| A lone host without controllers and storage is cut | Fixed while it answers peers; otherwise impossible | [Dialling it](bugs/host-without-controllers-and-storage-is-cut.md) |
-| A mount that fails near the pause holds writes | Open | `ClaimedHandover.AVmThatArrivesAsItsMountFails…` |
+| A sound host is cut in a slow reboot, or with its agent down | Fixed. After a crash the cut cannot be avoided, and no power is restored, by choice | [It looks hung](bugs/slow-boot-after-a-crash-is-cut.md) |
+| A lone host without controllers and storage is cut | Fixed while it answers peers; otherwise impossible behind an outlet, and not built for a BMC | [Dialling it](bugs/host-without-controllers-and-storage-is-cut.md) |
+| A mount that fails near the pause holds writes | Now the rule, since [a write needs its mark](marking-before-confirming.md) | `ClaimedHandover.AVmThatArrivesAsItsMountFails…` |
 | Failing migrations do not halt a rollout | Fixed | `RolloutTest.ItHaltsOnceMigrationsKeepFailing…` |
 | A lost pause strands a busy guest | Open; several fixes failed | [The attempts](bugs/lost-pause-strands-a-busy-guest.md) |
 | Over 0.1% of convergent migrations are aborted | Open; not measured again | `tests/study` |
@@ -33,9 +33,9 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A hung QEMU goes unnoticed | Fixed | [Pings](bugs/hung-vm-is-shown-as-running.md) |
 | **Hangs and outages** | | |
 | A store of three does not survive a loss and a restart | Impossible without risking a loss | The restarted disk may be old |
-| Hosts that keep attaching hide a dead one | Open; bounded at three minutes; no fix built | [Crowds](bugs/attaching-hosts-hide-a-dead-one.md) |
+| Hosts that keep attaching hide a dead one | Fixed | [Crowds](bugs/attaching-hosts-hide-a-dead-one.md) |
 | A rollout at 40,000 hosts saturates the planner | Speed; not worked on | [rollouts](rollouts.md) |
-| Cordons by rack or label starve placements | Open; a fix was undone | [The attempt](bugs/rack-cordons-starve-placements.md) |
+| Cordons by rack or label starve placements | Fixed for cordons of up to 64 hosts; open for larger ones | [Scopes](bugs/rack-cordons-starve-placements.md) |
 | A second storage leaves a VM paused | Fixed | [An id for each](which-storage.md) |
 | NFS hides locks or claims, and keeps a dead host's locks | Fixed; NFSv3 is refused | [Trusting a mount](trusting-a-mount.md) |
 | Slow or busy storage overruns a pause, or prevents one | Fixed | [The storage in a pause](storage-in-a-pause.md) |
@@ -61,7 +61,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | An operator can have credentials sent to any address | Open; no fix built | [Credentials](bugs/credentials-go-to-any-address.md) |
 | Floods; refused calls are not audited; no encryption at rest; open metrics | Refusals are logged. The rest is open, with no test and no fix tried | [Refusals](bugs/refused-calls-leave-no-trace.md) |
 | **Wrong answers** | | |
-| A VM lands on a cordoned host | Open; a fix was undone | [The attempt](bugs/late-attempt-lands-on-a-cordoned-host.md) |
+| A VM lands on a cordoned host | Open; two fixes were undone | [The attempts](bugs/late-attempt-lands-on-a-cordoned-host.md) |
 | Notice is short on a host that joins later | Fixed | [Notice](bugs/notice-is-short-on-a-host-that-joins-later.md) |
 | A group is together unseen; an adopted VM has no policy | Fixed | [Groups](bugs/group-stays-together.md), [policies](bugs/adopted-vm-loses-its-policy.md) |
 | An overloaded planner says that a drain waits for room | Fixed | `tests/control/drain_test.cc` |

@@ -47,6 +47,7 @@ bool Agent::join(const ClusterId& cluster) {
 
 void Agent::on_welcome(const cluster::Welcome& welcome) {
   may_list_ = false;
+  if (welcome.has_former()) registry_.set_former_name(welcome.former().host());
   // An earlier controller may yet store a list that it was sent.
   listed_ = welcome.list_unrecorded() || list_sequence_ > 0 ? std::nullopt : std::optional<std::string>{""};
   if (!welcome.forget_records()) return;
@@ -126,17 +127,6 @@ void Agent::sync_position() {
         message.set_synced_revision(revision);
         session_.send(std::move(message));
       });
-}
-
-void Agent::mark_journal(const VmName& name, const journal::Appended& appended) {
-  const auto vm = vms_.find(name);
-  if (vm == vms_.end() || !appended.owner() || appended.may_have_shrunk()) return;
-  const cluster::VmRecord& record = vm->second.custody.record();
-  if (record.epoch() != appended.epoch()) return;
-  journal_marks_.set(storage::mark_file(name, record), appended.length());
-  if (std::exchange(vm->second.marked_lineage, record.lineage()) == record.lineage()) return;
-  for (const uint64_t earlier : record.backed_up().lineages())
-    journal_marks_.set(storage::superseded_file(name, earlier), appended.length());
 }
 
 void Agent::start_again(std::string_view event, std::string_view why) {

@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "base/log.h"
 #include "base/scheduling.h"
 #include "hypervisor/available_memory.h"
 #include "hypervisor/handover/failure.h"
@@ -46,6 +47,7 @@ void VmLoop::serve() {
     sleep();
     if (machine_) machine_->on_wake(poller_);
     if (sender_) sender_->on_wake();
+    if (inspection_) answer_inspection();
     if (devices_) devices_->on_wake(poller_, handover_);
     if (!serve_agent()) return;
     if (auto loading = receiver_ ? receiver_->on_wake() : std::nullopt) {
@@ -55,6 +57,7 @@ void VmLoop::serve() {
     }
     if (devices_) devices_->after_commands();
     handover_.on_time();
+    follow_claim();
     if (devices_) device_port_->on_wake(poller_, *devices_);
     if (!sender_ || !own_window_) continue;
     if (handover_.source()->tracking()) release_window_at_ = now() + kKeepWindowFor;
@@ -70,6 +73,8 @@ void VmLoop::sleep() {
   agent_.watch(poller_);
   if (machine_) machine_->watch(poller_);
   if (sender_) sender_->watch(poller_);
+  if (sender_) claim_watch_.watch(poller_);
+  if (inspection_) inspection_->watch(poller_);
   if (receiver_) receiver_->watch(poller_);
   if (devices_) devices_->watch(poller_, handover_);
   if (devices_) device_port_->watch(poller_);
@@ -96,14 +101,35 @@ bool VmLoop::serve_agent() {
   if (agent_.take_successor()) handover_.on_new_agent();
   for (vm::Command command; agent_.take(command);) {
     if (command.has_die()) std::raise(SIGKILL);
+    if (command.has_ping()) claim_watch_.rest(now());
+    if (command.has_inspect() && sender_ && !inspection_) inspection_.emplace(machine_->images());
     // The answer waits for QEMU's; see starting().
     if (command.has_ping() && receiver_) machine_->monitor().post({.name = "query-status"});
     if (command.has_stand_down() && sender_) machine_->stop_insisting();
     command.has_ping() && sender_ ? ping_qemu(command) : handover_.on_command(command);
   }
   if (!agent_.take_loss()) return true;
+  claim_watch_.on_agent_lost(now());
   if (handover_.standing().arrived_by() != 0) machine_->stop_insisting();
   return handover_.on_agent_lost();
+}
+
+void VmLoop::follow_claim() {
+  const handover::Source* source = handover_.source();
+  const vm::Standing& standing = handover_.standing();
+  if (!source || source->given_up() || standing.suspended()) claim_watch_.rest(now());
+  const std::optional<claims::Claim> newest = claim_watch_.advance(now(), ClusterId{standing.identity().cluster_id()});
+  const ClaimVerdict verdict = newest ? judge(*newest, standing, source->newest_attempt()) : ClaimVerdict::kRunOn;
+  if (verdict == ClaimVerdict::kRunOn) return;
+  const std::string why = "this host has been fenced, and host " + newest->holders(0).host() + " has claimed the VM";
+  log::warning(verdict == ClaimVerdict::kEnd ? "process_ended" : "copy_suspended", {{"detail", why}});
+  if (verdict == ClaimVerdict::kEnd) throw std::runtime_error(why);
+  vm::Command suspend;
+  suspend.set_suspend(true);
+  handover_.on_command(suspend);
+  vm::Event event;
+  *event.mutable_running() = standing;
+  handover_.tell(0, std::move(event));
 }
 
 // The monitor has room for only a few commands, however many agents come and go while QEMU hangs.
@@ -115,6 +141,17 @@ void VmLoop::ping_qemu(const vm::Command& ping) {
   };
   machine_->halts().read_firmware_log(machine_->monitor());
   machine_->monitor().post({.name = "query-status", .on_return = on_return});
+}
+
+// It makes the check with which each attempt begins. Trouble with no remedy is the storage's, and may pass.
+void VmLoop::answer_inspection() {
+  const std::optional<NameCheck::Result> result = inspection_->take_result();
+  if (!result) return;
+  inspection_.reset();
+  vm::Event event;
+  event.set_inspected(result->remedy.empty() ? "" : result->trouble);
+  event.set_remedy(result->remedy);
+  agent_.tell(event);
 }
 
 // Its host may have claimed the guest already. Without this word the source could then not resume.

@@ -30,14 +30,9 @@ inline std::string end_file(const VmName& vm, const claims::Holder& holder) {
   return fmt::format("{}/ended-{}-{}", claims_folder(vm), holder.host(), holder.token());
 }
 
-// A claims::JournalMark. An operator who accepts an old journal gives the record a new lineage, and so a new mark.
-inline std::string mark_file(const VmName& vm, const cluster::VmRecord& record) {
-  return fmt::format("{}/journal-{}-{}", claims_folder(vm), record.lineage(), record.journal());
-}
-
-// A claims::JournalMark too. A later lineage of the VM has confirmed a write, which every journal of this one lacks.
-inline std::string superseded_file(const VmName& vm, uint64_t lineage) {
-  return fmt::format("{}/journal-{}-superseded", claims_folder(vm), lineage);
+// A claims::End too. The guest was stopped after that process had ended in some other way, such as a failure to start.
+inline std::string stop_file(const VmName& vm, const claims::Holder& holder) {
+  return fmt::format("{}/stopped-{}-{}", claims_folder(vm), holder.host(), holder.token());
 }
 
 inline std::string numbered(const std::string& folder, uint64_t number) {

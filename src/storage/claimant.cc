@@ -72,7 +72,7 @@ void Claimant::on_process(Holder process) {
 }
 
 void Claimant::on_journal(const cluster::VmRecord& record, uint64_t length) {
-  marks_to_check_ = {{mark_file(vm_, record), length}, {superseded_file(vm_, record.lineage()), 0}};
+  journal_to_check_ = {{vm_, record}, length};
 }
 
 void Claimant::record_end(const claims::End& end) {
@@ -86,11 +86,23 @@ void Claimant::record_end(const claims::End& end) {
     exited_.push_back({*process_, end});
   }
   process_.reset();
-  marks_to_check_.clear();
+  journal_to_check_.reset();
   disks_to_check_.clear();
   discard_draft();
   announced_ = false;
   announced_at_ = kNever;
+  start_over();
+}
+
+void Claimant::record_no_grant(const Holder& destination) {
+  if (writes_no_claims(destination)) return;
+  claims::End end;
+  end.set_never_ran(true);
+  ends_to_write_.push_back({destination, end});
+}
+
+void Claimant::on_overtaken() {
+  newest_.Clear();
   start_over();
 }
 
@@ -133,6 +145,7 @@ void Claimant::start_over() {
   read_afresh_ = false;
   stale_ = false;
   ends_read_.clear();
+  stops_read_.clear();
   earlier_.reset();
   if (!calling_) slow_at_ = kNever;
   retry_ = {};
@@ -198,7 +211,11 @@ const Holder* Claimant::last_to_run() const {
 // 0 if the inquiry has found its claim, or there is none left to read.
 uint64_t Claimant::number_to_read_back() const {
   const auto& holders = inquired_claim().holders();
-  if (sought_vm_id_ == 0 || holders.empty() || holders.at(0).vm_id() == sought_vm_id_) return 0;
+  if (sought_vm_id_ == 0 || holders.empty()) return 0;
+  if (holders.at(0).vm_id() == sought_vm_id_) {
+    const bool is_read = !with_unread_end() && !with_unread_stop();
+    if (!past_failed_starts_ || !is_read || last_to_run() || powered_off()) return 0;
+  }
   return (earlier_ ? earlier_->number : number_) - 1;
 }
 
@@ -209,9 +226,26 @@ const Holder* Claimant::with_unread_end() const {
   return nullptr;
 }
 
+// Only a record from a backup can have missed a stop by an operator.
+const Holder* Claimant::with_unread_stop() const {
+  if (sought_vm_id_ == 0 || inquired_claim().holders().empty()) return nullptr;
+  const Holder& first = inquired_claim().holders(0);
+  return stops_read_.contains(first.token()) ? nullptr : &first;
+}
+
+void Claimant::record_stop(const cluster::VmRecord& record) {
+  if (inquired_claim().holders().empty() || powered_off()) return;
+  const Holder& last = inquired_claim().holders(0);
+  if (last.vm_id() != record.id() || last.lineage() != record.lineage() || last.epoch() > record.epoch()) return;
+  claims::End end;
+  end.set_powered_off(true);
+  ends_to_write_.push_back({.process = last, .end = end, .is_later_stop = true});
+}
+
 bool Claimant::is_met() const {
   if (is_turned_away()) return false;
-  if (need_ == Need::kInquire) return current_ && number_to_read_back() == 0 && !with_unread_end();
+  if (need_ == Need::kInquire)
+    return current_ && number_to_read_back() == 0 && !with_unread_end() && !with_unread_stop();
   if (!process_ || need_ == Need::kNothing) return true;
   if (need_ == Need::kReceive) return announced_;
   if (need_ == Need::kSeeShared || need_ == Need::kDraft) return holds() && (is_drafted_ || need_ != Need::kDraft);
@@ -230,7 +264,8 @@ bool Claimant::has_ended(const Holder& holder) const {
          std::ranges::count(ended_, holder.token()) > 0;
 }
 
-void Claimant::look_back_for(uint64_t vm_id) {
+void Claimant::look_back_for(uint64_t vm_id, bool past_failed_starts) {
+  past_failed_starts_ = past_failed_starts;
   if (std::exchange(sought_vm_id_, vm_id) != vm_id && need_ == Need::kInquire) start_over();
 }
 
@@ -303,7 +338,8 @@ void Claimant::take_step() {
 
 void Claimant::inquire() {
   const uint64_t number = number_to_read_back();
-  number == 0 ? read_end(*with_unread_end()) : read_earlier(number);
+  if (number != 0) return read_earlier(number);
+  with_unread_end() ? read_end(*with_unread_end()) : read_stop(*with_unread_stop());
 }
 
 void Claimant::read_newest() {
@@ -338,6 +374,16 @@ void Claimant::read_earlier(uint64_t number) {
   registry_.storage().read(numbered(claims_folder(vm_), number), then(on_claim));
 }
 
+void Claimant::read_stop(const Holder& holder) {
+  const auto on_stop = [this, asked = question_, token = holder.token()](const Result& result) {
+    if (asked != question_) return;
+    if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
+    stops_read_.insert(token);
+    if (result.status == Status::kOk) ends_read_[token].set_powered_off(true);
+  };
+  registry_.storage().read(stop_file(vm_, holder), then(on_stop));
+}
+
 // A source whose destination has claimed alone finds nothing to write.
 void Claimant::list_own_ends() {
   for (const Exit& exit : std::exchange(exited_, {})) {
@@ -349,7 +395,8 @@ void Claimant::list_own_ends() {
 
 void Claimant::write_end() {
   const Exit& exit = ends_to_write_.front();
-  registry_.storage().create(end_file(vm_, exit.process), to_text(exit.end), then([this](const Result& result) {
+  const std::string path = (exit.is_later_stop ? stop_file : end_file)(vm_, exit.process);
+  registry_.storage().create(path, to_text(exit.end), then([this](const Result& result) {
                                if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
                                ends_to_write_.erase(ends_to_write_.begin());
                              }));
@@ -364,15 +411,14 @@ void Claimant::read_end(const Holder& holder) {
   registry_.storage().read(end_file(vm_, holder), then(on_end));
 }
 
-void Claimant::read_mark() {
+void Claimant::check_journal() {
   const auto on_mark = [this, asked = question_](const Result& result) {
     if (asked != question_) return;
     if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
-    claims::JournalMark mark;
-    stale_ = from_text(result.content, mark) && mark.length() > marks_to_check_.back().length;
-    if (!stale_) marks_to_check_.pop_back();
+    stale_ = result.number > journal_to_check_->length;
+    if (!stale_) journal_to_check_.reset();
   };
-  registry_.storage().read(marks_to_check_.back().mark_file, then(on_mark));
+  mark_for_start(registry_.storage(), journal_to_check_->files, journal_to_check_->length, then(on_mark));
 }
 
 void Claimant::prepare_to_arrive() {
@@ -461,7 +507,7 @@ void Claimant::try_to_claim() {
   }
   if (const Holder* holder = unproven(named)) return prove_ended(*holder);
   if (resumes() && !may_resume()) return;
-  if (!marks_to_check_.empty()) return read_mark();
+  if (journal_to_check_) return check_journal();
 
   registry_.sign(*process_);
   *unconfirmed_.emplace().add_holders() = *process_;

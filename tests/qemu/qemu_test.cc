@@ -87,7 +87,6 @@ TEST_F(RealGuest, AFlippedBitNeverPassesForTheSourcesState) {
   EXPECT_NE(mover.finish(stopped).digest(), stopped.seal().digest());
 }
 
-// Expected to fail: the bug is open, and among the README's known issues.
 TEST_F(RealGuest, AStreamThatQemuRejectsIsReportedAsThatWithItsWords) {
   source.start(spec);
   Mover mover = retry(1);

@@ -50,8 +50,10 @@ class Folder {
     Duration one_lock{};
   };
   Rehearsal rehearse(const std::filesystem::path& folder) const;
-  // For a host's beat or a journal's mark, the only files that change. It must always have the same size.
+  // For a host's beat. It must always have the same size, and is not synced.
   void overwrite(const std::filesystem::path& name, std::string_view bytes) const;
+  // For a journal's mark. Returns the file's size, which is at least `size` and is synced. For 0 it creates no file.
+  uint64_t extend(const std::filesystem::path& name, uint64_t size) const;
 
  private:
   // The folder that holds `name`. Without `make`, it is empty if there is none, and serves only for lookups.
