@@ -20,18 +20,21 @@ The rules of claims are the same: a draft is no claim, and the link is the same 
 
 ## Figures
 
-One run each, on a 32-core machine at a load of about 100. The changes were measured only together.
+Three runs each, on a 32-core machine at a load of 100 to 140. The changes were measured only together.
 
 | | 0.3.0 | Now |
 | --- | --- | --- |
-| Six pauses at 14 ms a request | 319 to 461 ms | 89 to 139 ms |
-| 16 guests at 200 requests a second | At most 8 moved in 45 s; pauses up to 1,027 ms | All in 10 s, with 1,067 requests; pauses of 39 to 191 ms |
+| Six pauses at 14 ms a request | 319 to 461 ms | 74 to 148 ms |
+| 16 guests at 200 requests a second | At most 8 moved in 45 s; pauses up to 1,027 ms | All in 10, 13 and 34 s, with 1,067 to 1,292 requests; pauses of 39 to 279 ms |
+
+Two more runs of the drain, side by side at a load of 220, moved only 14 and 7 guests in 45 s, and one pause took 434 ms. The storage served 20 to 30 requests a second,
+and the guests were still copying, so they seem to have lacked cores.
 
 The first rehearsal linked to a name like a draft's, whose lookups the model takes to be cached, and so predicted half of the claim's time.
 
 ## What is left
 
-A move still makes about 65 requests, of which the check of the storage's id in each call, the destination's search from 0 and the source's two reads are the most.
+A move still makes about 70 requests, of which the check of the storage's id in each call, the destination's search from 0 and the source's two reads are the most.
 A destination could be told the number of the newest claim, and a source that holds the claim need not read it again.
 
 Storage that fails or turns slow in the 2 s after a rehearsal is still met in the pause. A real guest cannot run anywhere without its disks, and resuming it with no claim would let it run twice.

@@ -11,6 +11,7 @@ absent, and before it reads a file that changes. So `nocto` and the default `loo
 The check finds that, and the destination's [read of the shared claim](which-storage.md) keeps it from costing a pause.
 
 The check missed `nocto` because each host created a file in the folder just before it looked there. The marks are now in a folder that only their writer changes.
+In the lab a guest then moved on `nocto`, and the check failed NFSv3 with both hosts' locks unseen.
 
 ## Locks cannot be
 

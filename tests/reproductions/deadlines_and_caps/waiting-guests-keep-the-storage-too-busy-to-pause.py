@@ -12,6 +12,8 @@ from rig.cluster import finish
 from rig.slow_storage import REAL, SlowStorage
 
 TIMED = True
+# Its emulated guests must have booted in 15 s, or it is the cores that they wait for.
+ALONE = True
 GUESTS = 16
 
 
