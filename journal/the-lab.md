@@ -26,3 +26,7 @@ The lab cannot tell such a reset from one that Baton has caused by damaging a gu
 **A busy machine fails scenarios.** The first run of `from-debian-12-to-13` met a load that rose from 100 to 316. Its second move took 165 s, and its third was given up as `stalled` at
 500 KiB/s, with the guest unharmed. Its later moves, from QEMU 11.1 back to 10, have therefore not been seen to succeed. Linux 7.3 was the first suspect, but
 `compared-memory` then stalled in the same way on hosts with 6.1, at a load of about 150, having passed at 80. Neither has been run on a quiet machine.
+
+**The runs so far**, all on a busy machine: three were spoiled, of about 25. In two, a host's Linux 6.1 took a kernel fault within 30 s of booting, and panicked with a corrupted stack two minutes later,
+so QEMU 11.1 has not ended the hosts' resets. In one, a guest booted again around the fourth of its drains: one reset in about 35 migrations by Baton, beside none in 24 by plain QEMU.
+Those numbers are too small to clear Baton, and neither cause has been found.
