@@ -60,9 +60,10 @@ TEST_F(StorageTest, AnAttemptIsWithdrawnFromAHostThatTurnsOutToHaveAnother) {
 }
 
 TEST_F(StorageTest, AHostWhoseVmIsDownKeepsItsStorage) {
-  host("a").change("db", cluster::Change::STOPPED);
-  host("a").boots = false;
-  wait(1s);
+  for (const auto kind : {cluster::Change::STARTED, cluster::Change::STOPPED}) {
+    host("a").change("db", kind);
+    wait(1s);
+  }
   finds("a", "id: 'second'");
   EXPECT_EQ(storage_of("a").id(), "first");
   EXPECT_THAT(storage_of("a").refusal(), HasSubstr("is storage second"));
