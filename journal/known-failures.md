@@ -11,6 +11,9 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A copy whose claim is refused runs on | Fixed | [It is paused](bugs/refused-copy-runs-on.md), and a real guest [needs no agent for that](false-fences.md) |
 | A rollback revives a corrected adoption | Impossible | The correction is a change since the backup. Claims prevent the double run |
 | An unseen rollback starts an old journal | Fixed by a refusal | [Marks](marking-before-confirming.md) |
+| A second unseen rollback brings back a journal that is long enough | Open; no fix built | [A mark holds only a length](marking-before-confirming.md#what-is-left) |
+| A restart after a fence takes a copied storage for the original | Open; no fix built | [A copy has the same id](which-storage.md#what-an-id-cannot-tell) |
+| A used-up quota gives a guest I/O errors | Open | QEMU's `werror=enospc` knows only `ENOSPC` |
 | With repeated epochs, a hidden paused copy resumes | Fixed; older processes are [refused](retiring-old-programs.md) | [First tokens](bugs/hidden-paused-copy-resumes.md) |
 | Zeros pass for the torn end of a lone member's log | Fixed | [Within the log](bugs/store-of-one-cuts-its-log.md), and [at its end](bugs/zeros-end-a-lone-members-log.md) |
 | The store's checks miss a bad erasure or a lost write | Fixed | [One rule for each kind](guarding-a-members-database.md); [a short copy](bugs/short-copy-passes-a-disk-that-missed-the-commit.md), [an unchecked disk](bugs/paused-supervisors-disk-founds-without-a-write.md), [a lagging member](bugs/lagging-member-answers-from-a-bad-copy.md) |
@@ -19,6 +22,9 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A sound host is cut in a slow reboot, or with its agent down | Fixed. After a crash the cut cannot be avoided, and no power is restored, by choice | [It looks hung](bugs/slow-boot-after-a-crash-is-cut.md) |
 | A lone host without controllers and storage is cut | Fixed while it answers peers; otherwise impossible behind an outlet, and not built for a BMC | [Dialling it](bugs/host-without-controllers-and-storage-is-cut.md) |
 | A mount that fails near the pause holds writes | Now the rule, since [a write needs its mark](marking-before-confirming.md) | `ClaimedHandover.AVmThatArrivesAsItsMountFails…` |
+| Storage that fails near the pause leaves a real guest paused | Impossible without risking a double run | [It needs a claim to resume](storage-in-a-pause.md) |
+| A handover to a host that is rebooted and renamed needs a fence | Impossible without an operator's word | [A clone looks the same](bugs/records-do-not-follow-a-renamed-host.md) |
+| A guest with a disk's I/O ports switched off cannot move | Open, with no test and no fix tried | [Its cache mode](syncing-disks.md#the-choice) is restored through them |
 | Failing migrations do not halt a rollout | Fixed | `RolloutTest.ItHaltsOnceMigrationsKeepFailing…` |
 | A lost pause strands a busy guest | Open; several fixes failed | [The attempts](bugs/lost-pause-strands-a-busy-guest.md) |
 | Over 0.1% of convergent migrations are aborted | Open; not measured again | `tests/study` |
@@ -69,6 +75,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A dry run fails where the drain would finish | Impossible for arriving VMs; open at the limit of packing | [Two cases that look alike](bugs/dry-run-fails-where-the-drain-would-finish.md) |
 | Caps are exceeded | Fixed for hosts that make room; impossible for paused VMs; fixed for a rack's hosts with no controller | [Making room](bugs/hosts-that-make-room-exceed-a-drains-cap.md), and [the rest](bugs/host-with-no-controller-exceeds-a-cap.md) |
 | A restore loses an outcome or a cancel, or gives a name twice | Impossible | They are changes since the backup |
+| `vm recover` boots a guest that was stopped while its host was away | Open; no fix built | [Only the owner writes that stop down](bugs/recover-reads-only-the-newest-claim.md) |
 | A failure's reason is an earlier destination's; a pause has no figure | The text now says so; the rest is open, with no test | [Failures](bugs/failure-is-an-earlier-destinations.md) |
 | Equal destinations are taken for slow | Open; no fix tried | [Redirections](bugs/equal-destinations-are-taken-for-slow.md) |
 | A fault uses a throttle up, and the guest is blamed | Mostly fixed. A late fault still fails that one migration, and loss can still be taken for a stall | [throttle-evidence](throttle-evidence.md) |
