@@ -44,7 +44,13 @@ Growing a file costs little more than overwriting it: a write and a sync took 72
 ## What is left
 
 A mark says how long a journal is, and not what it holds. So a store that goes back unnoticed twice, the second time to the disk that it first left, can bring a journal that is long enough
-but ends with other writes, which had been stored and never confirmed. This comes from reading, and has no test.
+but ends with other writes, which had been stored and never confirmed. `SecondRollback.StartsNoJournalThatEndsWithOtherWrites` shows it, and is expected to fail. No fix was built.
+
+| Option | Why not yet |
+| --- | --- |
+| Refuse a start if the newest claim has an epoch that the record lacks | Epochs repeat on the two disks, so it misses some. It would also refuse after a rollback that lost no write |
+| Write a digest of the entry at the mark's end | Compaction replaces the entries, and the agent cannot read them, so a start may have nothing to compare |
+| Keep in the record the token of the process that wrote last, and give each process a mark | The likely fix. It needs a new field, and a rule for records of 0.3.0 |
 
 ## What changed in the tests
 

@@ -32,3 +32,10 @@ therefore has its hosts look again whenever it sees an id for the first time. An
 A copy of the folder has the same id, and an agent of 0.3.0 reports none. For a live migration one rule covers both, and any mount that hides new names too:
 **the destination gives no turn until it has read the claim that names it.** It used to read that after the grant, so the read is only moved out of the pause.
 A restart after a fence has no such proof, so a copy, or a second storage beside an agent of 0.3.0, can still be taken for the original. The manual says so.
+`test_no_vm_restarts_on_a_host_that_has_a_copy_of_its_storage` shows it, and is expected to fail. No fix was built.
+
+| Option | Why not yet |
+| --- | --- |
+| Require the claim of the record's epoch | A copy that was made while the VM ran has it, and a storage that was replaced does not |
+| Add the inode number of `storage-id` to the id | A snapshot keeps it, and some FUSE mounts give each host its own |
+| Before a restart, the host reads a file that another host has just written | The likely fix. It needs a new message, and another host of that storage that is up |

@@ -25,3 +25,4 @@ list of runs as a later run would. A false word from a host moves only the recor
 reboot as under one name, if it also has the old name's lock id.
 
 **Left to a fence:** a handover to a host that is both rebooted and renamed. Nobody has given their word there, and a clone with a name of its own looks the same while its original runs on.
+`RenamedDestinationTest.TheAttemptIsRefusedIfTheHostHasRebootedToo` is expected to fail.

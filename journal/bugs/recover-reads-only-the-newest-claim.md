@@ -12,4 +12,4 @@ Independent tests of [an earlier fix](recover-takes-back-a-start-that-the-backup
 **What is left.** The stop does not wait for its file, so one that is given while the host or its storage is away leaves no trace, like any change since the backup. A guest stays off if the backup
 was taken after a recovery and before any run, and it was started only after yet another restore. `baton vm start` boots it.
 
-**Tests.** Those scripts, `GuestWhoseRestartFailed` and `RecoveredGuest.BootsUnless…`.
+**Tests.** Those scripts, `GuestWhoseRestartFailed` and `RecoveredGuest.BootsUnless…`. The one of a stop that leaves no trace is expected to fail.

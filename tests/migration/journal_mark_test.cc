@@ -1,4 +1,6 @@
 // A guest hears that the store has a write only once the journal's mark covers it.
+#include <gtest/gtest-spi.h>
+
 #include "tests/migration/script.h"
 
 namespace baton::migration {
@@ -94,6 +96,35 @@ TEST(RecoveredVm, MarksTheWritesThatWereStoredButNeverConfirmed) {
   host.record_is("owner: 'a' epoch: 5");
   EXPECT_THAT(host.recovered(5, "journal { to: 3 }"), ElementsAre("launch", "vm start"));
   EXPECT_EQ(host.files()[kMark].size(), 3);
+}
+
+// The store's first disk has a write that was stored and never confirmed. On a second, older one, the VM confirmed
+// another write in its place. Now the store is back on the first.
+class SecondRollback : public testing::Test {
+ protected:
+  void SetUp() override {
+    Script on_second_disk{"a"};
+    on_second_disk.record_is("owner: 'a' epoch: 5");
+    ASSERT_THAT(on_second_disk.recovered(5, kShared), ElementsAre("launch", "vm start"));
+    on_second_disk.vm("running { epoch: 6 }");
+    on_second_disk.vm("append { epoch: 6 entry { from: 3 to: 4 content: 'confirmed' } }");
+    ASSERT_THAT(on_second_disk.appended("epoch: 6 owner: true length: 4"), Contains("vm appended"));
+    host.files()[kMark] = on_second_disk.files()[kMark];
+    host.record_is("owner: 'a' epoch: 5");
+  }
+
+  const std::string kShared = "journal { to: 3 content: 'shared' } ";
+  Script host{"a"};
+};
+
+TEST_F(SecondRollback, StartsNoJournalThatIsTooShort) {
+  EXPECT_THAT(host.recovered(5, kShared), Not(Contains("launch")));
+}
+
+// Expected to fail: a mark holds only a length (journal/marking-before-confirming.md).
+TEST_F(SecondRollback, StartsNoJournalThatEndsWithOtherWrites) {
+  const Transcript transcript = host.recovered(5, kShared + "journal { from: 3 to: 4 content: 'other' }");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(transcript, Not(Contains("launch"))), "vm start");
 }
 
 // The VM has moved on while its last host's mount failed.

@@ -195,6 +195,17 @@ TEST_F(GivenUpGuest, ResumesIfItsDestinationDiedBetweenItsClaimAndItsRun) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(transcript, ElementsAre("vm reinstate")), "kill");
 }
 
+// Expected to fail: only a claim keeps it from running twice (journal/storage-in-a-pause.md).
+TEST_F(GivenUpGuest, ResumesWhileItsStorageHangs) {
+  host.files()["vms/vm/1"] = kSource + destination(7, "claims_first: true");
+  host.vm("found { epoch: 5 gave_up_to: 3 }");
+  host.storage().hung = true;
+  Transcript transcript = host.record_is("owner: 'a' epoch: 5 ending { never_granted: true }");
+  std::ranges::copy(host.wait(10s), std::back_inserter(transcript));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(transcript, testing::Contains("vm reinstate")), "vm reinstate");
+  EXPECT_THAT(host.storage_returns(), testing::Contains("vm reinstate"));
+}
+
 TEST_F(GivenUpGuest, ResumesIfItsDestinationTookThatClaimAndNeverRan) {
   host.files()["vms/vm/1"] = destination(7);
   host.files()["vms/vm/ended-b-7"] = "never_ran: true";
@@ -277,6 +288,19 @@ TEST_F(GuestWhoseRestartFailed, StaysOffIfItWasThenStopped) {
   ASSERT_TRUE(host.files().contains("vms/vm/stopped-a-3"));
   recovering.files()["vms/vm/stopped-a-3"] = host.files()["vms/vm/stopped-a-3"];
   EXPECT_THAT(is_recovered(), ElementsAre("store POWERED_OFF"));
+}
+
+// Expected to fail: only its host writes the stop down (journal/bugs/recover-reads-only-the-newest-claim.md).
+TEST_F(GuestWhoseRestartFailed, StaysOffIfItWasStoppedWhileItsHostCouldNotWrite) {
+  GuestsHost host{"a"};
+  add_claims(host);
+  const std::string record = "id: 1 owner: 'a' first_epoch: 4 epoch: 8 ";
+  host.record_is(record + "start_failures { host: 'a' epoch: 8 }");
+  host.storage().hung = true;
+  host.record_is(record + "power: OFF");
+  recovering.files().insert(host.files().begin(), host.files().end());
+  const Transcript transcript = is_recovered();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(transcript, ElementsAre("store POWERED_OFF")), "store RECOVER");
 }
 
 // It had claim 1, and another VM of its name has had the next two.

@@ -1,5 +1,7 @@
 """A guest whose storage is full, that has panicked or that cannot boot is not called running."""
 
+import errno
+
 import pytest
 from support.cluster import eventually
 from support.faulty_file import FaultyFile
@@ -8,6 +10,10 @@ from support.real_guests import PATIENT, Guest, fill_with_images, give_test_poin
 WRITE = "dd if=/bin/busybox of=/dev/vda bs=4k seek=1600 count=64 conv=fsync 2>/dev/null"
 # mov dx, 0x505; mov al, 1; out dx, al; hlt; and halt again. A kernel's pvpanic driver does the same.
 PANICS = bytes.fromhex("ba0505 b001 ee f4 ebfd").ljust(510, b"\0") + b"\x55\xaa"
+
+
+class WriteFails(AssertionError):
+    pass
 
 
 @pytest.fixture
@@ -78,6 +84,21 @@ def test_a_guest_whose_storage_fills_in_a_migration_moves_once_there_is_room(gue
     assert cluster.host_of("db") == "host-0"
     disk.is_full = False
     cluster.await_state("migration", migration, "COMPLETED")
+    assert_lost_nothing(guest)
+
+
+QUOTA_IS_AN_ERROR = pytest.mark.xfail(reason="open bug: used-up-quota-fails-writes", raises=WriteFails, strict=True)
+
+
+@pytest.mark.parametrize("error", ["ENOSPC", pytest.param("EDQUOT", marks=QUOTA_IS_AN_ERROR)])
+def test_a_write_that_finds_no_room_succeeds_once_there_is_some(guest, disk, error):
+    disk.error_when_full = getattr(errno, error)
+    disk.is_full = True
+    wrote = guest.begin(WRITE)
+    eventually(lambda: disk.refused_writes, "a write to be refused")
+    disk.is_full = False
+    if not wrote():
+        raise WriteFails
     assert_lost_nothing(guest)
 
 

@@ -21,6 +21,7 @@ class FaultyFile:
         # Added for a descriptor that is open for writing.
         self.writers_flush_s = 0
         self.is_full = False
+        self.error_when_full, self.refused_writes = errno.ENOSPC, 0
 
     def __enter__(self):
         if os.geteuid() != 0 or not os.access("/dev/fuse", os.W_OK):
@@ -67,7 +68,8 @@ class FaultyFile:
         _, offset, size = struct.unpack_from("<QQI", arguments)
         if operation == WRITE:
             if self.is_full:
-                raise OSError(errno.ENOSPC, "")
+                self.refused_writes += 1
+                raise OSError(self.error_when_full, "")
             return struct.pack("<2I", os.pwrite(self.file, arguments[40:], offset), 0)
         delay, self.next_read_s = self.next_read_s, 0
         time.sleep(delay)

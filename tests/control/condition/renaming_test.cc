@@ -1,4 +1,6 @@
 // A handover to a host that is renamed ends, unless the machine may still run the VM.
+#include <gtest/gtest-spi.h>
+
 #include "tests/control/rig.h"
 
 namespace baton::control {
@@ -48,6 +50,13 @@ TEST_F(RenamedDestinationTest, ACloneOfTheMachineSettlesNothing) {
   add_host("clone", {.machine = machine("another boot")});
   wait(10s);
   EXPECT_TRUE(is_in_doubt());
+}
+
+// Expected to fail: it looks like the clone above (journal/bugs/records-do-not-follow-a-renamed-host.md).
+TEST_F(RenamedDestinationTest, TheAttemptIsRefusedIfTheHostHasRebootedToo) {
+  add_host("renamed", {.machine = machine("next boot")});
+  wait(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_in_doubt()), "is_in_doubt");
 }
 
 }  // namespace

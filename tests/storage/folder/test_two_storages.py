@@ -6,6 +6,10 @@ import pytest
 from support.cluster import SMALL, baton, eventually
 
 
+class CopyPassesForTheOriginal(AssertionError):
+    pass
+
+
 def storage_of(cluster, host):
     def look():
         storage = cluster.json("host", "show", host).get("storage", {})
@@ -70,16 +74,37 @@ def test_a_host_that_boots_with_the_wrong_storage_starts_nothing_on_it(cluster, 
     assert cluster.read("db", 1) == 111
 
 
-def test_no_vm_is_paused_for_a_host_that_has_a_copy_of_its_storage(cluster, second, tmp_path):
+def mount_a_copy(cluster, host, folder):
     eventually(lambda: len(list(cluster.dir.glob("storage/hosts/*/1"))) == 3, "every host")
-    shutil.copytree(cluster.dir / "storage", tmp_path / "copy", ignore=shutil.ignore_patterns(".draft-*"))
-    mount(cluster, "host-2", tmp_path / "copy")
+    shutil.copytree(cluster.dir / "storage", folder, ignore=shutil.ignore_patterns(".draft-*"))
+    mount(cluster, host, folder)
+
+
+def test_no_vm_is_paused_for_a_host_that_has_a_copy_of_its_storage(cluster, second, tmp_path):
+    mount_a_copy(cluster, "host-2", tmp_path / "copy")
     name = cluster.json("migrate", "db", "--to", "host-2", "--no-wait")["name"]
     eventually(lambda: "does not see the claim" in cluster.run("host", "show", "host-2").stdout, "the reason")
     cluster.run("migration", "cancel", name, status=None)
     assert int(cluster.await_state("migration", name, "FAILED", "COMPLETED")["tally"]["pause_us"]) == 0
     cluster.run("vm", "write", "db", 2, 222)
     assert cluster.host_of("db") == "host-0"
+
+
+@pytest.mark.xfail(reason="open bug: restart-on-a-copied-storage", raises=CopyPassesForTheOriginal, strict=True)
+def test_no_vm_restarts_on_a_host_that_has_a_copy_of_its_storage(cluster, second, tmp_path):
+    mount_a_copy(cluster, "host-2", tmp_path / "copy")
+    storage_of(cluster, "host-2")
+    cluster.run("host", "cordon", "host-1", "--reason", "to leave only host-2")
+    cluster.crash("host-0")
+    cluster.fence("host-0")
+
+    def restarts_or_is_refused():
+        vm = cluster.json("vm", "show", "db")
+        if (vm["state"], vm["host"]) == ("RUNNING", "host-2"):
+            raise CopyPassesForTheOriginal
+        return "another storage" in vm.get("waiting_for", "")
+
+    eventually(restarts_or_is_refused, "the VM's reason")
 
 
 @pytest.mark.parametrize("named", [True, False], ids=["under its id", "under a new one"])
