@@ -24,7 +24,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A mount that fails near the pause holds writes | Now the rule, since [a write needs its mark](marking-before-confirming.md) | `ClaimedHandover.AVmThatArrivesAsItsMountFails…` |
 | Storage that fails near the pause leaves a real guest paused | Impossible without risking a double run | [It needs a claim to resume](storage-in-a-pause.md) |
 | A handover to a host that is rebooted and renamed needs a fence | Impossible without an operator's word | [A clone looks the same](bugs/records-do-not-follow-a-renamed-host.md) |
-| A guest with a disk's I/O ports switched off cannot move | Open, with no test and no fix tried | [Its cache mode](syncing-disks.md#the-choice) is restored through them |
+| A guest with a disk's I/O ports switched off cannot move | Open; no fix tried | [Its cache mode](syncing-disks.md#the-choice) is restored through them |
 | Failing migrations do not halt a rollout | Fixed | `RolloutTest.ItHaltsOnceMigrationsKeepFailing…` |
 | A lost pause strands a busy guest | Open; several fixes failed | [The attempts](bugs/lost-pause-strands-a-busy-guest.md) |
 | Over 0.1% of convergent migrations are aborted | Open; not measured again | `tests/study` |

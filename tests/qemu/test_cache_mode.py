@@ -1,11 +1,16 @@
 """A disk's write cache is on or off after a move as the guest believes it to be."""
 
 import pytest
+from support.cluster import eventually
 from support.real_guests import PATIENT, Guest, fill_with_images, give_test_points, held, qemu_img
 from support.releases import LAST_RELEASE, needs_release, programs_of
 from support.upgrade import command_line_of, upgrade_control_plane, upgrade_host
 
 DISKS = ("--disk", "a.qcow2", "--disk", "b.raw", "--disk", "c.raw,readonly")
+
+
+class PortsAreNeeded(AssertionError):
+    pass
 
 
 @pytest.fixture
@@ -41,6 +46,25 @@ def test_each_disk_keeps_the_mode_that_the_guest_set_during_the_migration(images
     cluster.run("migrate", "db", *PATIENT)
     assert_modes(guest, vda="through", vdb="back")
     assert guest.succeeds("grep -qx 16384 /sys/block/vda/size") and guest.stat().boot == boot
+
+
+@pytest.mark.xfail(reason="open bug: a cache mode is restored through I/O ports", raises=PortsAreNeeded, strict=True)
+def test_a_guest_moves_with_a_disks_io_ports_switched_off(images, start_cluster):
+    cluster = start_cluster("--images", images, "--hosts", 2)
+    guest = Guest(cluster, "db", "--disk", "b.raw")
+    guest.stat()
+    set_mode(guest, "vda", "through")
+    # The PCI command register: memory and bus mastering stay on.
+    assert guest.succeeds(r"printf '\006' | dd of=/sys/block/vda/device/../config bs=1 seek=4 conv=notrunc")
+    cluster.run("migrate", "db", *PATIENT, "--no-wait")
+
+    def has_moved():
+        if "I/O ports switched off" in (cluster.dir / "host-0/log").read_text():
+            raise PortsAreNeeded
+        return guest.shown()["host"] == "host-1"
+
+    eventually(has_moved, "the move")
+    assert_modes(guest, vda="through")
 
 
 @needs_release(LAST_RELEASE)
