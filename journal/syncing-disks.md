@@ -29,9 +29,11 @@ Read in its source. Only the first was built.
 ## The choice
 
 Nothing in QEMU can hold one sync back until another's result is known. The kernel can. QEMU already runs under a seccomp filter, and a second one hands each `fdatasync` to `baton-qemu`,
-which makes it on QEMU's own open file (`SyncRelay`). It sees every result before QEMU does, so one rule is enough: **once a sync has failed that had writes to save, every sync of that file fails, until the guest has had one fail.**
+which makes it on QEMU's own open file (`SyncRelay`). It sees every result before QEMU does, so one rule is enough: **once a sync has failed that had writes to save, every sync of that file fails, until the guest has heard of it.**
 
-- A failed call is the guest's if QEMU runs and was asked for no flush. QEMU says `STOP` before it flushes, so the monitor is read first. In doubt the guest hears twice.
+- The guest has heard once QEMU's count of its failed flushes has risen, or that of its failed writes if the cache is off (`HeardErrors`). In doubt it hears twice.
+  At first a failed call was taken for the guest's if QEMU ran and had been asked for no flush. An independent test lost a write that way: qcow2 also syncs to order its own tables, and drops
+  that error in a discard, or gives it to an unrelated write (`discard-hides-a-lost-write`, `write-to-a-new-table-hides-a-lost-write`). 0.3.0 has the second of those.
 - QEMU's migration flushes too, and fails with it. So a guest cannot leave with an error unheard, and the handover waits for nothing.
 - With its errors safe, the flush ahead can be QEMU's own again, through its NBD server (`Flusher`), as in 16b8e1ad. That writes the tables, and is skipped exactly when nothing was written.
   It begins only after the first pass over the memory, and slow ones are spaced out, since qcow2 holds its lock for part of each.

@@ -14,7 +14,7 @@ baton_library(baton_qemu
           claims/claim_watch.cc comparison/incoming_socket.cc comparison/memory_digest.cc
           disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/formats.cc disk/sync_relay.cc
           machine/command_line.cc machine/console.cc machine/disks.cc machine/halt_watch.cc
-          machine/image_users.cc
+          machine/heard_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
   USES baton_handover baton_log baton_messages baton_qemu_probe baton_storage_folder xxhash protobuf::libprotobuf)
 

@@ -51,6 +51,7 @@ void make_current(cluster::VmRecord& record, const cluster::StorePosition& prese
   record.clear_chosen_host();
   record.clear_started_epoch();
   record.clear_started_from();
+  record.clear_arrival_levels();
   record.clear_epoch_run();
   record.clear_running_run();
 }

@@ -1,12 +1,15 @@
 // The calls are seccomp notifications. Each is made on QEMU's own open file, to which the storage reports its errors.
 #include "qemu/disk/sync_relay.h"
 
+#include <fcntl.h>
 #include <linux/kcmp.h>
 #include <linux/seccomp.h>
 #include <sys/eventfd.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
 #include <array>
 #include <atomic>
@@ -30,15 +33,15 @@ constexpr Duration kWriteReturnsWithin = 50ms;
 
 struct SyncRelay::File {
   Descriptor descriptor;
+  FileId id;
   // Of inotify. Without one, it always counts as written.
   int watch = -1;
   // Since the start of the last sync that succeeded.
   bool is_written = true;
   bool is_syncing = false;
   std::vector<uint64_t> waiting;
-  // The rule applies; and a failure has been answered that the guest did not hear.
+  // The rule applies.
   bool is_failing = false;
-  bool owes_error = false;
 };
 
 struct SyncRelay::Shared {
@@ -49,7 +52,7 @@ struct SyncRelay::Shared {
   std::shared_ptr<File> file_of(const seccomp_notif& call, Lock& lock);
   bool sync(File& file, Lock& lock);
   void note_writes();
-  bool answer(uint64_t id, int error) const;
+  void answer(uint64_t id, int error) const;
 
   Descriptor qemu;
   Descriptor listener;
@@ -60,7 +63,6 @@ struct SyncRelay::Shared {
   std::mutex mutex;
   Descriptor writes;
   std::vector<std::shared_ptr<File>> files;
-  std::vector<Call> failed;
   std::vector<pid_t> threads;
 };
 
@@ -83,7 +85,7 @@ void SyncRelay::Shared::on_call(const seccomp_notif& call) {
   ++calls;
   Lock lock(mutex);
   const std::shared_ptr<File> file = file_of(call, lock);
-  if (!file) return void(answer(call.id, EIO));
+  if (!file) return answer(call.id, EIO);
   file->waiting.push_back(call.id);
   if (std::exchange(file->is_syncing, true)) return;
   while (!file->waiting.empty()) {
@@ -97,7 +99,8 @@ void SyncRelay::Shared::on_call(const seccomp_notif& call) {
       lock.lock();
       continue;
     }
-    for (const uint64_t id : served) failed.push_back({id, file});
+    // Never ENOSPC, for which QEMU would try the sync again later, and succeed though the writes are gone.
+    for (const uint64_t id : served) answer(id, EIO);
     ::eventfd_write(bell.get(), 1);
   }
   file->is_syncing = false;
@@ -113,6 +116,7 @@ std::shared_ptr<SyncRelay::File> SyncRelay::Shared::file_of(const seccomp_notif&
   auto file = std::make_shared<File>();
   file->descriptor = Descriptor{static_cast<int>(::syscall(SYS_pidfd_getfd, qemu.get(), theirs, 0))};
   if (!file->descriptor) return nullptr;
+  file->id = id_of(file->descriptor);
   files.push_back(file);
   if (!writes) writes = Descriptor{::inotify_init1(IN_CLOEXEC | IN_NONBLOCK)};
   const int events = writes.get();
@@ -156,10 +160,16 @@ void SyncRelay::Shared::note_writes() {
   }
 }
 
-// False if QEMU no longer waits. If a signal made it give up, it calls again.
-bool SyncRelay::Shared::answer(uint64_t id, int error) const {
+// If a signal has made QEMU give up waiting, it calls again.
+void SyncRelay::Shared::answer(uint64_t id, int error) const {
   seccomp_notif_resp response{.id = id, .error = -error};
-  return ::ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_SEND, &response) == 0;
+  ::ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_SEND, &response);
+}
+
+SyncRelay::FileId SyncRelay::id_of(const Descriptor& file) {
+  struct statx status {};
+  ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
+  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
 }
 
 SyncRelay::SyncRelay(pid_t qemu, Descriptor calls, size_t files)
@@ -173,7 +183,6 @@ SyncRelay::SyncRelay(pid_t qemu, Descriptor calls, size_t files)
 // QEMU's locks on a file last until the copy here is closed too, and that may wait for the storage.
 SyncRelay::~SyncRelay() {
   const Shared::Lock lock(shared_->mutex);
-  shared_->failed.clear();
   if (shared_->files.empty()) return;
   try {
     std::thread([files = std::exchange(shared_->files, {})] {}).detach();
@@ -195,26 +204,19 @@ void SyncRelay::watch(hypervisor::Poller& poller) const {
   poller.watch(shared_->bell.get());
 }
 
-std::vector<SyncRelay::Call> SyncRelay::take_failed_calls(const hypervisor::Poller& poller) {
-  if (eventfd_t rings = 0; !poller.ready(shared_->bell.get()) || ::eventfd_read(shared_->bell.get(), &rings) != 0) {
-    return {};
-  }
-  const Shared::Lock lock(shared_->mutex);
-  return std::exchange(shared_->failed, {});
+bool SyncRelay::take_failures(const hypervisor::Poller& poller) {
+  eventfd_t rings = 0;
+  return poller.ready(shared_->bell.get()) && ::eventfd_read(shared_->bell.get(), &rings) == 0;
 }
 
-// Never with ENOSPC, for which QEMU would try the sync again later, and succeed though the writes are gone.
-void SyncRelay::fail(const std::vector<Call>& calls, bool guest_hears) {
+void SyncRelay::on_heard(const FileId& file) {
   const Shared::Lock lock(shared_->mutex);
-  for (const Call& call : calls) {
-    if (shared_->answer(call.id, EIO) && guest_hears) call.file->is_failing = false;
-    call.file->owes_error = call.file->is_failing;
-  }
+  for (const std::shared_ptr<File>& each : shared_->files) each->is_failing &= each->id != file;
 }
 
 bool SyncRelay::owes_error() const {
   const Shared::Lock lock(shared_->mutex);
-  return std::ranges::any_of(shared_->files, [](const std::shared_ptr<File>& file) { return file->owes_error; });
+  return std::ranges::any_of(shared_->files, [](const std::shared_ptr<File>& file) { return file->is_failing; });
 }
 
 uint64_t SyncRelay::calls() const {

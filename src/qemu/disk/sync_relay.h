@@ -3,7 +3,7 @@
 // Storage may report a lost write only once. QEMU forgets that report if the flush was not the guest's own, as are
 // those of a migration and of every stop. So the kernel hands each of its calls to this process, and one rule holds:
 //
-//   Once a sync has failed that had writes to save, every sync of that file fails, until the guest has had one fail.
+//   Once a sync has failed that had writes to save, every sync of that file fails, until the guest has heard of it.
 //
 // QEMU's block layer is not touched for that, so nothing waits for the guest's requests (journal/syncing-disks.md).
 #pragma once
@@ -21,11 +21,9 @@ class SyncRelay {
   struct Shared;
 
  public:
-  // One that QEMU waits in.
-  struct Call {
-    uint64_t id = 0;
-    std::shared_ptr<File> file;
-  };
+  // A file's device and inode on this host. This asks the storage nothing.
+  using FileId = std::pair<dev_t, uint64_t>;
+  static FileId id_of(const Descriptor& file);
 
   // `calls` is from Process::take_sync_calls(). One file's sync waits for no other's if there are so many at most.
   SyncRelay(pid_t qemu, Descriptor calls, size_t files);
@@ -39,9 +37,10 @@ class SyncRelay {
   std::vector<pid_t> threads() const;
   void watch(hypervisor::Poller& poller) const;
 
-  // Calls that must fail wait for the owner, since it alone can tell whether the guest will hear of that.
-  std::vector<Call> take_failed_calls(const hypervisor::Poller& poller);
-  void fail(const std::vector<Call>& calls, bool guest_hears);
+  // Whether a call has failed since this was last asked.
+  bool take_failures(const hypervisor::Poller& poller);
+  // One of the guest's own flushes of that file has failed since, so later syncs are carried out again.
+  void on_heard(const FileId& file);
 
   // The guest has yet to make a sync that will fail. That cannot move with it, so it must stay meanwhile.
   bool owes_error() const;

@@ -25,7 +25,8 @@ Disks::Disks(std::span<const ImageFile> images) {
     if (!image.is_disk()) continue;
     nlohmann::json options = block_device(image);
     options["node-name"] = fmt::format("disk{}", disks_.size());
-    disks_.push_back({fmt::format("virtio-disk{}", disks_.size()), std::move(options), image.name});
+    disks_.push_back({fmt::format("virtio-disk{}", disks_.size()), std::move(options), image.name,
+                      SyncRelay::id_of(image.descriptor)});
   }
 }
 

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "hypervisor/ipc/run_folder.h"
+#include "qemu/disk/sync_relay.h"
 #include "qemu/machine/image_file.h"
 #include "qemu/machine/monitor.h"
 
@@ -22,6 +23,7 @@ class Disks {
     nlohmann::json options;
     // As the spec names it.
     std::string image;
+    SyncRelay::FileId file;
 
     std::string node() const { return options.at("node-name"); }
     bool is_written() const { return !options.at("read-only"); }

@@ -131,6 +131,7 @@ void Machine::watch(hypervisor::Poller& poller) const {
     if (may_wait_for_nics()) poller.wake_by(nic.next_look());
   }
   syncs_.watch(poller);
+  heard_errors_.watch(poller);
   flusher_.watch(poller);
   if (needs_cont()) poller.wake_by(std::max(continue_at_, Time::clock::now()));
   poller.wake_by(guest_announces_at_);
@@ -151,6 +152,8 @@ Levels Machine::levels() const {
 
 void Machine::require_levels(Levels needed) {
   arrival_ = {.needed = std::move(needed), .offered = levels()};
+  // A process of 0.3.0 names none, and the controller has then been the only judge.
+  for (const auto& [name, level] : arrival_.offered) arrival_.needed.try_emplace(name, 0);
   if (const Levels lacking = shortfall(arrival_.needed, arrival_.offered); !lacking.empty())
     throw std::runtime_error("the guest may be using " + describe(lacking) + ", which this host lacks");
 }
@@ -172,10 +175,9 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   console_.on_wake(poller);
   if (poller.ready(process_.errors_fd())) read_errors();
   syncs_.start();
-  const std::vector<SyncRelay::Call> failed_syncs = syncs_.take_failed_calls(poller);
-  // QEMU says STOP before it flushes for that. So while it runs, and was asked for no flush, a sync is the guest's.
-  if (poller.ready(monitor_.fd()) || !failed_syncs.empty()) read_monitor();
-  if (!failed_syncs.empty()) syncs_.fail(failed_syncs, /*guest_hears=*/running() && !flusher_.is_flushing());
+  if (syncs_.take_failures(poller)) heard_errors_.on_failure();
+  if (poller.ready(monitor_.fd())) read_monitor();
+  heard_errors_.on_wake();
   flusher_.on_wake(poller);
   throttle_.on_wake(running());
   keep_running();
@@ -327,6 +329,7 @@ void Machine::on_event(const std::string& name, const nlohmann::json& data) {
   if (name == "MIGRATION") migration_ = data.at("status");
   if (name == "SHUTDOWN") powered_off_ = data.at("guest");
   if (name == "BLOCK_IMAGE_CORRUPTED") has_corrupt_disk_ |= data.value("fatal", false);
+  if (name == "BLOCK_IO_ERROR") heard_errors_.on_failure();
   halts_.on_event(Time::clock::now(), name, data);
   if (name == "MIGRATION_PASS") {
     ++passes_;

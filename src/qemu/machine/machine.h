@@ -9,6 +9,7 @@
 #include "qemu/machine/console.h"
 #include "qemu/machine/disks.h"
 #include "qemu/machine/halt_watch.h"
+#include "qemu/machine/heard_errors.h"
 #include "qemu/machine/images.h"
 #include "qemu/machine/monitor.h"
 #include "qemu/machine/run_history.h"
@@ -119,6 +120,7 @@ class Machine {
   Process process_;
   Monitor monitor_;
   SyncRelay syncs_;
+  HeardErrors heard_errors_{disks_, monitor_, syncs_};
   Flusher flusher_;
   HaltWatch halts_{disks_};
   Throttle throttle_;

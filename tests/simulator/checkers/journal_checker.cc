@@ -33,6 +33,7 @@ void JournalChecker::check_against_mark(const Place& place, uint64_t sequence) {
 
 const cluster::VmRecord* JournalChecker::record_of(const Place& place) const {
   const auto record = world_.records.vms.find(place.vm.value);
+  if (std::ranges::count(world_.hosts, place.host, &Host::name) == 0) return nullptr;
   const model::Process* process = world_.host(place.host).vms().find(place.vm);
   const bool is_its_own = record != world_.records.vms.end() && process && place.host.is(record->second.owner()) &&
                           record->second.id() == process->vm_id() && record->second.epoch() == process->epoch();
