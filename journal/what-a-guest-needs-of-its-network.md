@@ -51,3 +51,6 @@ None of these was built; each fell to an argument.
 
 Baton does not tell a guest its MTU, so it cannot know whether the guest uses it. One whose own MTU is raised after it has moved to a larger bridge can still be moved back.
 A look takes the kernel's lock on network devices, so there is none while the guest is paused or throttled.
+
+The levels put the first maps into a VM's record. The planner compared records by their plain serialization, in which a map's order varies, so it rewrote the record of
+a guest with two NICs about 90 times a second, and most of its moves failed. An independent test found it. The controller now compares stored records by `canonical_bytes`.

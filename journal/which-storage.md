@@ -39,3 +39,6 @@ A restart after a fence has no such proof, so a copy, or a second storage beside
 | Require the claim of the record's epoch | A copy that was made while the VM ran has it, and a storage that was replaced does not |
 | Add the inode number of `storage-id` to the id | A snapshot keeps it, and some FUSE mounts give each host its own |
 | Before a restart, the host reads a file that another host has just written | The likely fix. It needs a new message, and another host of that storage that is up |
+
+An independent test found that an empty host stayed in the wrong pool after its mount was repaired: it makes no call, and no VM is sent to it. Once a controller has seen
+two storages, it asks each empty host to look again every 10 s. A cluster with one storage pays nothing.

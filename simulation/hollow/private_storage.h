@@ -18,7 +18,9 @@ class PrivateStorage final : public storage::MemoryStorage {
 
   // The only other files that are read by name say that another host's process has ended. All are taken to exist.
   void read(std::string path, Done done) override {
-    const std::string content = path == storage::kClusterIdFile ? cluster_.value : "";
+    std::string content;
+    if (path == storage::kClusterIdFile) content = cluster_.value;
+    if (path == storage::kStorageIdFile) content = "hollow";  // One id for all, so that VMs may move between them.
     schedule([content] { return storage::Result{.status = storage::Result::Status::kOk, .content = content}; },
              std::move(done));
   }

@@ -24,7 +24,7 @@ constexpr char kKept[] = R"(
 constexpr char kDropped[] = R"(
   attempt { number: 3 } leftovers { host: 'b' } fallback: 'c' start_failures { host: 'a' } missing_in: 1 chosen_host: 'a'
   newly_placed: true doubted_after: 1 power: OFF restart_epoch: 5 restart_elsewhere: true restart_host: 'd'
-  started_from: 'boot' arrival_levels {})";
+  started_from: 'boot' arrival_levels { needed { key: 'mtu' value: 1500 } })";
 // These then come from the copy, its host or the store's present position.
 constexpr char kReplaced[] = R"(
   owner: 'a' epoch: 9 first_epoch: 8 epoch_run: 1 running_run: 1 last_attempt: 3 ending { never_granted: true }

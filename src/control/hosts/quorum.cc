@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "control/hosts/voters.h"
+#include "control/state/canonical_bytes.h"
 #include "control/state/keys.h"
 
 namespace baton::control {
@@ -144,7 +145,7 @@ void Quorum::review() {
     if (membership_.planning()) choose_voters(record);
   }
   if (context_.awaits_majority() || record.asked() != 0) alarm_.ring_within(kLookAgainAfter);
-  if (record.SerializeAsString() == fleet.quorum().SerializeAsString()) return;
+  if (same(record, fleet.quorum())) return;
 
   store::Transaction transaction{.conditions = {context_.store.in_this_timeline()}, .reads = {{keys::kQuorum}}};
   swap_in(transaction, keys::kQuorum, fleet.quorum_revision(), record);

@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kWritesForEachVm = 8;
 constexpr size_t kOtherWrites = 32;
 constexpr Duration kRedirectAgainAfter = 10s;
+constexpr Duration kLookAtStorageEvery = 10s;
 constexpr Duration kRebalanceEvery = 100ms;
 // Each costs another controller a TLS handshake, which takes milliseconds of CPU. Guests are in no hurry.
 constexpr size_t kRedirectsAtOnce = 200;
@@ -122,6 +123,15 @@ void Sessions::follow_storage(const Host& host) {
   cluster::ControllerMessage message;
   message.mutable_probe_storage();
   for (const auto& [name, session] : by_host_) send(*session, message);
+}
+
+// No VM is sent to a host that is in the wrong pool, so nothing else would make it notice that its mount was repaired.
+void Sessions::ask_empty_host_for_its_storage(Session& session) {
+  if (storages_.size() < 2 || !session.host->vms.empty() || context_.now() < session.next_look_at_storage) return;
+  session.next_look_at_storage = context_.now() + kLookAtStorageEvery;
+  cluster::ControllerMessage message;
+  message.mutable_probe_storage();
+  send(session, std::move(message));
 }
 
 // If the write fails, the next heartbeat has it tried again.
@@ -634,6 +644,7 @@ void Sessions::on_pulse(Session& session) {
   session.pulse = Pulse::for_fleet(context_.fleet.hosts().size(), busy);
   send_heartbeat(session);
   send_orders_to_end(session);
+  ask_empty_host_for_its_storage(session);
   // On a grid, so that heartbeats go out in batches: waking a thread costs more than sending one.
   const Time due = context_.now() + session.pulse.heartbeat;
   session.alarm.ring_by(due - due.time_since_epoch() % std::min<Duration>(session.pulse.heartbeat / 20, 100ms));

@@ -111,6 +111,7 @@ class Sessions : public Fleet::Listener {
     RunNumber run;
     Pulse pulse;
     Time heard;
+    Time next_look_at_storage = Time::min();
     Alarm alarm;
     size_t writes_in_flight = 0;
     cluster::Records unsent;
@@ -133,6 +134,7 @@ class Sessions : public Fleet::Listener {
   void on_synced(Session& session, uint64_t revision);
   void on_storage_found(Session& session, const v1::HostStorage& found);
   void follow_storage(const Host& host);
+  void ask_empty_host_for_its_storage(Session& session);
   void on_hello(SessionId id, const cluster::Hello& hello);
   // Carries on with the session once the mirror is fresh.
   void admit_when_fresh(SessionId id, bool may_register);

@@ -5,6 +5,7 @@
 
 #include "control/requests/calls.h"
 #include "control/requests/validation.h"
+#include "control/state/canonical_bytes.h"
 #include "control/state/journal.h"
 #include "control/state/keys.h"
 #include "migration/ownership/generations.h"
@@ -424,7 +425,7 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
   if (list.sequence() > 0) record.set_run(list.run());
   record.set_sequence(list.sequence());
   if (record.ByteSizeLong() > 0) record.set_generation(context_.store.position().generation());
-  if (record.SerializeAsString() == host.unrecorded.SerializeAsString() && !in_doubt_.contains(&host)) return;
+  if (same(record, host.unrecorded) && !in_doubt_.contains(&host)) return;
   swap_in(transaction, keys::kUnrecorded + host.name, host.unrecorded_revision, record);
 }
 

@@ -7,6 +7,7 @@
 #include "control/migrations/schedule.h"
 #include "control/migrations/vm_policy.h"
 #include "control/placement/booking.h"
+#include "control/state/canonical_bytes.h"
 #include "control/state/keys.h"
 #include "migration/ownership/record.h"
 
@@ -17,10 +18,6 @@ constexpr size_t kReviewsInOneTurn = 200;
 constexpr size_t kMostWritesInFlight = 4096;
 constexpr Duration kLookAtReleasedEvery = 100ms;
 constexpr Duration kLookAtLimitEvery = 250ms;
-
-bool same(const google::protobuf::MessageLite& left, const google::protobuf::MessageLite& right) {
-  return left.SerializeAsString() == right.SerializeAsString();
-}
 
 // Its deadline is running, or it is down, and nothing moves until the planner has looked at it.
 bool is_pressing(const Vm& vm, const Fleet& fleet) {

@@ -3,12 +3,11 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/cord.h>
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <xxhash.h>
 
 #include "control/requests/etags.h"
 #include "control/requests/validation.h"
+#include "control/state/canonical_bytes.h"
 #include "control/state/keys.h"
 
 namespace baton::control {
@@ -133,13 +132,7 @@ absl::Status not_found(std::string_view kind, const std::string& name) {
 }
 
 uint64_t Calls::fingerprint_of(const google::protobuf::MessageLite& message) {
-  std::string bytes;
-  {
-    google::protobuf::io::StringOutputStream stream(&bytes);
-    google::protobuf::io::CodedOutputStream coded(&stream);
-    coded.SetSerializationDeterministic(true);
-    message.SerializeToCodedStream(&coded);
-  }
+  const std::string bytes = canonical_bytes(message);
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 

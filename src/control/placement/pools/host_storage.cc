@@ -1,6 +1,7 @@
 // A host that has the wrong storage keeps the id of the right one, and is given no VM until it has that again.
 #include "control/placement/pools/host_storage.h"
 
+#include "control/state/canonical_bytes.h"
 #include "control/state/keys.h"
 #include "hypervisor/backends.h"
 #include "storage/storage.h"
@@ -31,8 +32,7 @@ v1::HostStorage storage_to_record(const Host& host, const v1::HostStorage& found
 void record_storage(const Host& host, const v1::HostStorage& found, Context& context, std::function<void()> done) {
   cluster::HostRecord record = host.record;
   *record.mutable_storage() = storage_to_record(host, found);
-  if (!is_valid_name(found.id()) || record.storage().SerializeAsString() == host.record.storage().SerializeAsString())
-    return done();
+  if (!is_valid_name(found.id()) || same(record.storage(), host.record.storage())) return done();
   store::Transaction transaction{.reads = {{keys::kHost + host.name}}};
   swap_in(transaction, keys::kHost + host.name, host.revision, record);
   // A placement that is on its way went by the old id. This makes it fail, as a cordon does: see booking.h.
