@@ -46,6 +46,12 @@ A first version sent a status as soon as a flush ended. If that met a query, the
 
 `blkdebug`, the trace log, the samples and Baton's own descriptors are gone.
 
+## Writes that are lost together
+
+An independent test lost 48 writes of a qcow2 disk, with its cache off, in one failed sync. 36 to 41 were confirmed, as in 0.3.0: QEMU makes their syncs one at a time, and the
+first error counted as heard. Syncs now fail until every request that was in flight has returned. An empty QMP `transaction` waits for that, on all of the guest's disks.
+QEMU does not document this, so `write-through-confirms-writes-lost-with-another` must be run on each new QEMU. A longer fixed wait was rejected: any length can be too short.
+
 ## What it costs
 
 A write costs nothing more. A sync costs two more switches of thread. All figures are from a machine at a load of 80 to 120, with the two run alternately.

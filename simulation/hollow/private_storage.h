@@ -16,8 +16,9 @@ class PrivateStorage final : public storage::MemoryStorage {
   PrivateStorage(Files& files, Timeline::Lane& lane, const ClusterId& cluster)
       : MemoryStorage(files), lane_(lane), cluster_(cluster) {}
 
-  // The only other files that are read by name say that another host's process has ended. All are taken to exist.
+  // What other hosts or an operator would have written is taken to exist, such as a note that a process has ended.
   void read(std::string path, Done done) override {
+    if (path.find("/journal-") != std::string::npos) return MemoryStorage::read(std::move(path), std::move(done));
     std::string content;
     if (path == storage::kClusterIdFile) content = cluster_.value;
     if (path == storage::kStorageIdFile) content = "hollow";  // One id for all, so that VMs may move between them.

@@ -23,6 +23,7 @@ constexpr ConditionTraits kTraits[] = {
     {kStartFailed, v1::Vm::FAILED, "start_failed"},
     {kStartingElsewhere, v1::Vm::STARTING, "start_failed"},
     {kHung, v1::Vm::UNKNOWN, "hung"},
+    {kStopping, v1::Vm::UNKNOWN},
     {kStarting, v1::Vm::STARTING, "not_started", /*is_usual=*/true},
     {kPaused, v1::Vm::PAUSED, "storage_full"},
     {kHalted, v1::Vm::HALTED, "halted"},
@@ -70,7 +71,7 @@ Condition condition_of(const Vm& vm, const Context& context, const Reports& repo
   if (!record.start_failures().empty())
     return migration::owners_start_failure(record) ? kStartFailed : kStartingElsewhere;
   if (reports.is_unresponsive(vm)) return kHung;
-  if (!runs) return kStarting;
+  if (!runs) return record.power() == cluster::VmRecord::OFF ? kStopping : kStarting;
   if (const v1::Halt* halt = reports.halt_of(vm)) return halt->cause() == v1::Halt::STORAGE_FULL ? kPaused : kHalted;
   return reports.is_unclaimed_by_its_owner(vm) ? kUnclaimed : kRunning;
 }

@@ -30,6 +30,8 @@ enum class Condition {
   kStartingElsewhere,
   // Its process does not answer.
   kHung,
+  // Its power was cut, and its host has yet to record that its process has ended.
+  kStopping,
   kStarting,
   // Its process answers, but its guest waits for room on the storage; or has panicked, or cannot boot.
   kPaused,

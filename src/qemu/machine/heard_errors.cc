@@ -52,10 +52,17 @@ void HeardErrors::ask_if_cache_is_off(size_t disk) {
     for (const nlohmann::json& device : devices) {
       const nlohmann::json medium = device.value("inserted", nlohmann::json::object());
       if (medium.value("node-name", "") == disks_.all()[disk].node() && !medium.at("cache").at("writeback"))
-        on_heard(disk);
+        await_writes_in_flight(disk);
     }
   };
   monitor_.post({.name = "query-block", .on_return = on_return, .on_error = [](const std::string&) {}});
+}
+
+// Each of them may have been lost too, and has yet to make its own sync. An empty transaction waits for all requests.
+void HeardErrors::await_writes_in_flight(size_t disk) {
+  monitor_.post({.name = "transaction",
+                 .arguments = {{"actions", nlohmann::json::array()}},
+                 .on_return = [this, disk](const auto&) { on_heard(disk); }});
 }
 
 void HeardErrors::on_heard(size_t disk) {

@@ -2,7 +2,7 @@
 //
 // That QEMU has had a sync fail does not show it. A qcow2 disk also syncs to order its own tables, and drops that error
 // in a discard, or gives it to an unrelated write. So this goes by QEMU's counts of the guest's failed requests: a
-// flush, or a write if the disk's cache is off.
+// flush, or if the disk's cache is off, a write and all that were in flight with it.
 #pragma once
 
 #include "qemu/disk/sync_relay.h"
@@ -31,6 +31,7 @@ class HeardErrors {
 
   void on_counts(const nlohmann::json& devices, Time asked_at);
   void ask_if_cache_is_off(size_t disk);
+  void await_writes_in_flight(size_t disk);
   void on_heard(size_t disk);
 
   const Disks& disks_;
