@@ -206,15 +206,20 @@ void Convergence::watch_for_livelock(const Situation& situation, Demand& demand,
 }
 
 // The guest may lose no more, though what it has lost was no fair trial, and a fair one might have moved it. Devices
-// that regrow under a throttle would do so on any path.
+// that regrow under a throttle would do so on any path. Rounds go on after a throttle, so the last one shows what the
+// path carries by now: more than the throttle had if a fault has passed, and no more if it is slower for good.
 bool Convergence::throttle_was_wasted(const Situation& situation) const {
   const Limits& limits = situation.limits;
   const bool was_interrupted = throttle_.was_interrupted() || limits.lost_earlier > Duration::zero();
-  if (!limits.throttle_is_spent || !was_interrupted || rounds_.throttling_failed()) return false;
+  if (!limits.throttle_is_spent || rounds_.throttling_failed()) return false;
   const Duration most = limits.allowance_for_throttling() + limits.pause_budget;
   if (!situation.cannot_be_made_to_fit())
-    return throttle_.regrowths_while_on() == 0 && situation.devices.longest_regrowth_load() < most;
-  const Rate rate = rounds_.last_failure() ? rounds_.last_failure()->rate() : situation.flow.pause_rate;
+    return was_interrupted && throttle_.regrowths_while_on() == 0 && situation.devices.longest_regrowth_load() < most;
+  const std::optional<Rounds::Result>& round = rounds_.last_failure();
+  const Rate rate = round ? round->rate() : situation.flow.pause_rate;
+  // A short round after a rest may exceed a cap, which a throttle's rounds could not.
+  const Rate lasting = situation.flow.cap.known() ? std::min(rate, situation.flow.cap) : rate;
+  if (!was_interrupted && !(round && throttle_.had_less_than(lasting))) return false;
   return std::max(rate.time_for(situation.copyable()), situation.devices.time_to_load_dirty()) < most;
 }
 

@@ -17,6 +17,8 @@ constexpr int kTicksInALease = 3;
 constexpr int kLeasesInAnAllowance = 4;
 // A path that stays slow is expected to carry less and less, so that no wait for it lasts for ever.
 constexpr Duration kExpectationFadesIn = 2s;
+// A throttle that had this share of a rate has had a fair trial at it.
+constexpr double kFairShare = 0.85;
 
 }  // namespace
 
@@ -29,6 +31,11 @@ void Throttle::observe(const Situation& situation, Rate usual, Bytes dirtied, bo
   const bool paused = std::exchange(paused_, false);
   lost_ += scaled(std::clamp(ends_at_, before, now) - before, percent_ / 100.0);
   if (percent_ > 0 && now <= ends_at_) regrowths_while_on_ += regrowths;
+  const bool was_busy = std::exchange(path_was_busy_, situation.flow.has_work || !situation.flow.path_in_flight.none());
+  if (percent_ > 0 && before < ends_at_ && was_busy && !paused) {
+    carried_ += arrived;
+    carried_in_ += now - before;
+  }
   if (percent_ > 0 && now > ends_at_) lost_before_spell_ = lost_;
   // This agent stood still, and sent nothing.
   if (percent_ > 0 && !paused && now - before > kTicksOfLag * tick_ + tick_ / 2) note_interruption();
@@ -61,6 +68,10 @@ void Throttle::watch_delivery(const Situation& situation, Duration elapsed, Byte
 bool Throttle::must_wait(const Situation& situation) const {
   const bool could_be_repeated = percent_ == 0 || allowance_left(situation.limits) >= cost_of_repeating();
   return (is_behind_ || situation.flow.destination_is_held_up) && could_be_repeated;
+}
+
+bool Throttle::had_less_than(Rate rate) const {
+  return carried_.real() < kFairShare * rate.bytes_per_s * to_seconds(carried_in_);
 }
 
 void Throttle::interrupt(const Situation& situation, Actions& actions) {

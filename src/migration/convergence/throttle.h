@@ -35,6 +35,9 @@ class Throttle {
   // The guest has lost time that bought nothing: ever; and since the last call.
   bool was_interrupted() const { return was_interrupted_; }
   bool take_interruption() { return std::exchange(just_interrupted_, false); }
+  // Its path carried clearly less than this while it was on. That shows a fault which was too mild to lift it for, or
+  // had begun before it.
+  bool had_less_than(Rate rate) const;
   uint32_t regrowths_while_on() const { return regrowths_while_on_; }
 
  private:
@@ -55,12 +58,16 @@ class Throttle {
   bool was_interrupted_ = false;
   bool just_interrupted_ = false;
   uint32_t regrowths_while_on_ = 0;
+  // While it was on, and the path had something to carry.
+  Bytes carried_;
+  Duration carried_in_{};
 
   // As of the last step.
   Time observed_at_{};
   Bytes arrived_;
   uint32_t regrowths_ = 0;
   bool paused_ = false;
+  bool path_was_busy_ = false;
 
   Rate expected_;
   // How far the path has fallen behind half of that. Once that is too far, it must make all of it up.

@@ -193,6 +193,64 @@ TEST(Throttle, AGuestThatNeedsFarMoreIsStalledDespiteAFault) {
     EXPECT_EQ(move_a_writer(100ms, fault, /*mebibytes=*/48).failure().reason(), v1::REASON_STALLED) << name;
 }
 
+// In MB/s: until the throttle, for the 800 ms that follow, and from then on.
+struct Speeds {
+  double before, during, after;
+};
+using SetSpeed = void (*)(World&, Client&, Rate);
+
+void set_link(World& world, Client&, Rate rate) {
+  world.hosts[0].node().rate = rate;
+}
+
+void set_cap(World&, Client& client, Rate rate) {
+  auto request = parse<v1::SetHostBandwidthRequest>("selector { hosts: 'host-0' }");
+  request.mutable_bandwidth()->set_cap_bytes_per_s(static_cast<uint64_t>(rate.bytes_per_s));
+  client.change(&control::Api::set_host_bandwidth, request);
+}
+
+v1::Migration move_a_writer_at(Speeds speeds, uint64_t mebibytes, SetSpeed set_speed = set_link) {
+  Stage stage(a_writer(mebibytes), /*seed=*/1);
+  World& world = stage.world;
+  Client client(world, "capper");
+  const auto is_throttled = [&] { return world.hosts[0].vms().find(vm_name(0))->throttle_percent() > 0; };
+  set_speed(world, client, Rate{speeds.before * 1e6});
+  stage.people.migrate(vm_name(0), host_name(1));
+  EXPECT_TRUE(world.run_until(is_throttled, 20s));
+  set_speed(world, client, Rate{speeds.during * 1e6});
+  world.run_for(800ms);
+  set_speed(world, client, Rate{speeds.after * 1e6});
+  stage.run_until_migrations_finish(40s);
+  EXPECT_EQ(world.log.violation(), std::nullopt);
+  return world.records.migrations.begin()->second;
+}
+
+// The path never falls below half of the last round's rate, so the throttle stays on. At 25 MB/s the guest moves.
+TEST(Throttle, ASlowMomentIsNotHeldAgainstTheGuest) {
+  EXPECT_EQ(move_a_writer_at({25, 25, 25}, 24).state(), v1::Migration::COMPLETED);
+  for (const Speeds speeds : {Speeds{14, 8, 25}, {8, 8, 25}, {14, 14, 25}, {25, 15, 25}}) {
+    SCOPED_TRACE(fmt::format("{} MB/s, then {}", speeds.before, speeds.during));
+    const v1::Migration migration = move_a_writer_at(speeds, 24);
+    EXPECT_EQ(migration.failure().reason(), v1::REASON_THROTTLE_WASTED);
+    EXPECT_LE(from_us(migration.tally().guest_lost_us()), 1s);
+  }
+}
+
+TEST(Throttle, AGuestIsStalledOnAPathThatStaysSlow) {
+  for (const Speeds speeds : {Speeds{16, 16, 16}, {25, 15.5, 15.5}, {25, 8, 8}}) {
+    EXPECT_EQ(move_a_writer_at(speeds, 24).failure().reason(), v1::REASON_STALLED)
+        << speeds.before << " MB/s, then " << speeds.during;
+  }
+}
+
+// Its short rounds after the throttle exceed the cap.
+TEST(Throttle, AGuestIsStalledUnderACapThatStaysLow) {
+  for (const Speeds speeds : {Speeds{14, 14, 14}, {12, 12, 12}, {25, 8, 8}}) {
+    EXPECT_EQ(move_a_writer_at(speeds, 24, set_cap).failure().reason(), v1::REASON_STALLED)
+        << speeds.before << " MB/s, then " << speeds.during;
+  }
+}
+
 TEST(Throttle, ADrainTriesAgainAfterAFaultHasWastedIt) {
   Stage stage(a_writer(16), /*seed=*/1);
   World& world = stage.world;
@@ -253,16 +311,11 @@ v1::Migration move_under_a_cap(Duration lifted_after) {
       parse<v1::VmSpec>("memory_bytes: 25165824 behaviour { hot_fraction: 0.7 dirty_bytes_per_s: 1.25e7 }");
   Stage stage(scenario, /*seed=*/1);
   Client client(stage.world, "capper");
-  const auto set_cap = [&](uint64_t bytes_per_s) {
-    auto request = parse<v1::SetHostBandwidthRequest>("selector { hosts: 'host-0' }");
-    request.mutable_bandwidth()->set_cap_bytes_per_s(bytes_per_s);
-    client.change(&control::Api::set_host_bandwidth, request);
-  };
-  set_cap(2'500'000);
+  set_cap(stage.world, client, Rate{2.5e6});
   stage.world.run_for(1s);
   stage.people.migrate(vm_name(0), host_name(1));
   stage.world.run_for(lifted_after);
-  set_cap(0);
+  set_cap(stage.world, client, Rate{});
   stage.run_until_migrations_finish(60s);
   EXPECT_EQ(stage.world.log.violation(), std::nullopt);
   return stage.world.records.migrations.begin()->second;
