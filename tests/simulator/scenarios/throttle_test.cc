@@ -1,5 +1,6 @@
 // A guest is throttled only while that can lead to a pause, so a passing fault does not use up its allowance.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <regex>
 
@@ -186,6 +187,13 @@ TEST(Throttle, NoFaultInItIsHeldAgainstTheGuestOrCostsItMore) {
       EXPECT_LE(from_us(migration.tally().guest_lost_us()), 1s);
     }
   }
+}
+
+TEST(Throttle, ASilenceLateInItCostsOnlyTime) {
+  EXPECT_EQ(move_a_writer(300ms, frozen_destination(0s)).state(), v1::Migration::COMPLETED);
+  const v1::Migration interrupted = move_a_writer(300ms, frozen_destination(1s));
+  // Expected to fail: the bug is open, and among the README's known issues.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(interrupted.state(), v1::Migration::COMPLETED), "interrupted");
 }
 
 TEST(Throttle, AGuestThatNeedsFarMoreIsStalledDespiteAFault) {
