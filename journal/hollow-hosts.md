@@ -76,3 +76,7 @@ connections, which is new since `d48674e`, takes 4% of its time, on a thread of 
 **The target is just missed.** Three full-size runs on an idle machine had a p99 of 96, 103 and 103 ms, and takeovers of 10.7 to
 11.1 s. We did not run `d65fec1` beside them. Two runs at loads of about 95 and 150 had 383 and 407 ms. To try next: take the
 store's answers on a thread that does no handshakes.
+
+**Claims.** A destination now reads its source's claim before the pause, and each hollow host has a storage of its own, so no hollow VM could move. Sharing files among the
+processes would measure that service and not the controller. The links instead clear the offer's lineage, which makes the source pass for one that writes no claims.
+So hollow runs make one read fewer for each move, and do not test that an offer from another lineage is ignored.

@@ -55,6 +55,8 @@ void Links::hang_up(LinkId link) {
 void Links::send(LinkId link, const peer::Frame& frame) {
   Parcel parcel;
   *parcel.mutable_frame() = frame;
+  // A destination looks for the claim of a source that gives its lineage, and no hollow host can see another's files.
+  if (frame.has_offer()) parcel.mutable_frame()->mutable_offer()->clear_lineage();
   post(link, std::move(parcel));
 }
 
