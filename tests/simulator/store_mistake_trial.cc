@@ -263,7 +263,8 @@ class StoreMistakeTrial {
       const uint64_t inputs = owner_of(vm.name).vms().find(vm.name)->inputs();
       owner_of(vm.name).kill_vm(vm.name);
       world_.run_for(100ms);
-      demand(vm.name.value + " does not run again by itself", [this] { return !unsettled(); });
+      demand(vm.name.value + " does not run again by itself",
+             [&] { return !unsettled() && owner_of(vm.name).vms().find(vm.name); });
       if (world_.log.violation()) return;
       if (owner_of(vm.name).vms().find(vm.name)->inputs() < inputs) {
         world_.log.violate("promise 7", "the journal of {} was not brought up to date", vm.name.value);

@@ -1,0 +1,22 @@
+# Full runs of the tests
+
+A test that fails even once is a bug, so each full run of `.ci/run` is listed here with what failed in it.
+
+| Commit | Machine | Failed | Cause |
+| --- | --- | --- | --- |
+| 356d8131 | Shared with builds | `StorageTest.AHostWhoseVmIsDown…`, `JournalChecker.LetsACopyConfirm…` | The tests' own setup, which two changes that were merged together had outdated |
+| | | `Generations.EveryFieldOfTheRecord…` | The product: a restore kept `arrival_levels` |
+| | | Five tests with hollow hosts | Their [private storage](hollow-hosts.md) had no id, gave a mark for every journal, and could not show a source's claim |
+| | | Mutant `pauses_before_the_claim_names_both` | The destination's new check stopped it before the checker could. The mutant now removes both |
+| | | Mutant `adoption_leaves_the_journal_empty` | The trial read the inputs of a VM that had not started again, and crashed. It now waits for the VM |
+
+None of those was by chance.
+
+## Failures outside full runs
+
+Each of these failed once at a load of 80 to 300, passed when it was run again, and has not been traced. They are open.
+
+- `test_real_guests_keep_their_synced_writes_and_their_connections_through_faults`
+- `test_a_vm_is_restarted_away_from_its_hung_device…`
+- `stranger-stalls-an-agent`
+- `new-cap-outlasts-the-default-deadline`
