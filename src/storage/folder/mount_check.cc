@@ -234,7 +234,7 @@ std::optional<MountFindings> check_mount(CheckedMount& mount, CheckSide side, Du
 
 std::optional<MountFindings> check_mount(const fs::path& folder, CheckSide side, Duration patience) {
   RealMount mount(folder);
-  const std::optional<MountFindings> findings = check_mount(mount, side, patience);
+  std::optional<MountFindings> findings = check_mount(mount, side, patience);
   mount.unlock();
   // The other host may still be removing a temporary file of its own.
   std::error_code error;

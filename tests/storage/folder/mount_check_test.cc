@@ -107,7 +107,7 @@ class HangingMount final : public FakeMount {
 MountFindings check(Server& server, CheckedMount& second) {
   FakeMount first(server, "first", Flaw::kNone);
   auto theirs = std::async(std::launch::async, [&] { return check_mount(second, CheckSide::kSecond, 1min).value(); });
-  const MountFindings ours = check_mount(first, CheckSide::kFirst, 1min).value();
+  MountFindings ours = check_mount(first, CheckSide::kFirst, 1min).value();
   EXPECT_EQ(theirs.get().is_sound(), ours.is_sound());
   return ours;
 }
