@@ -93,6 +93,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [emulating-a-network](emulating-a-network.md): delay, loss and tenants without netem, checked with plain TCP
 - [the-lab](the-lab.md): KVM, NFS and real reboots with no hardware, and what Debian 13 took
 - [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped
+- [drain-is-slower-than-0.3.0](drain-is-slower-than-0.3.0.md): 8% on the main figure, untraced
 - [full-runs](full-runs.md): each full run of the tests, and what failed in it
 - [the-manual](the-manual.md): which pages there are, and what went beside the code
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)

@@ -71,6 +71,9 @@ A write costs nothing more. A sync costs two more switches of thread. All figure
 The rows for the local disk are mostly noise, and have not been taken on a quiet machine. A sync takes about 25 µs more where a core is free, and each switch waits its turn where none is. The first is over a tenth only for a guest that syncs every write and gets that done within 250 µs.
 Letting calls through untouched outside a migration would save half of it, but QEMU also flushes when it pauses a guest on full storage, and that result must be seen.
 
+On a quiet machine, at 90f13ee6, an emulated guest's 4 KiB write took 466 µs on a raw disk, 1,003 with a sync after each, and 705 with the cache off; on qcow2 477, 1,012 and 643.
+Those are medians of ten means of 3 s. The same run failed on 0.3.0, by a mistake in its script, so that a write costs at most a tenth more is not shown.
+
 ## What remains
 
 - A write that the storage has taken, and whose call has not returned 50 ms after a flush ahead of a raw disk fails, is missed if it is the only unsynced one and the cache is off.
