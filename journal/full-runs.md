@@ -9,8 +9,8 @@ A test that fails even once is a bug, so each full run of `.ci/run` is listed he
 | | | Five tests with hollow hosts | Their [private storage](hollow-hosts.md) had no id, gave a mark for every journal, and could not show a source's claim |
 | | | Mutant `pauses_before_the_claim_names_both` | The destination's new check stopped it before the checker could. The mutant now removes both |
 | | | Mutant `adoption_leaves_the_journal_empty` | The trial read the inputs of a VM that had not started again, and crashed. It now waits for the VM |
-
-None of those was by chance.
+| | | clang-tidy | Two needless `const`s |
+| 812139a9 | Shared with the sanitizers' builds, at a load of 80 | `taken-over-host-sends-a-vm-that-has-left`, on GlusterFS | By chance. The server went down before the hosts had recorded its storage, and stayed down for 9 s. The first VM was then given another host than the script meant. The rig now waits for those records; an outage that long could perhaps still do it |
 
 ## Failures outside full runs
 

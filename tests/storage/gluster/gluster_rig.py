@@ -73,4 +73,10 @@ class FleetOnGluster(Fleet):
             self.stop(host)
             self.set_flag(host, "--storage-dir", str(TOP / host))
         self.run("up", timeout=120)
+        assert wait(self.is_on_gluster, PATIENCE_S), "a host's record still names the storage that it began with"
         return self
+
+    def is_on_gluster(self):
+        recorded = {self.json("host", "show", host).get("storage", {}).get("id") for host in self.hosts()}
+        id_file = MOUNTS[0] / "storage-id"
+        return id_file.exists() and recorded == {id_file.read_text().strip()}
