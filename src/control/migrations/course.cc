@@ -204,7 +204,10 @@ class Steering {
     Wish wish = Wish::to_migrate(vm, fleet_);
     wish.excluded = hosts_named(vm_);
     wish.last_resort = migration().destination();
-    wish.at_once = drain && drain->stored().limits().at_once();
+    if (drain && drain->stored().limits().at_once()) {
+      const uint32_t parallel = drain->stored().limits().parallel();
+      wish.at_once = parallel > 0 ? parallel : UINT32_MAX;
+    }
     return wish;
   }
 

@@ -100,8 +100,8 @@ struct Wish {
   std::string last_resort;
   // The cluster time since which it has been trying in vain to move or to start.
   std::optional<uint64_t> failing_since_ms;
-  // Its source opens all its attempts together, and most will wait.
-  bool at_once = false;
+  // Not 0: its drain opens that many attempts together, and most will wait.
+  uint32_t at_once = 0;
   Rivals rivals;
   // Its last attempt met the legacy protocol's limit, which every legacy host shares.
   bool avoids_legacy = false;

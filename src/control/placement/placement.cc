@@ -20,8 +20,13 @@ constexpr int kMostPassedOver = 16;
 constexpr int kPatience = 128;
 // A host with that many more VMs on their way to it is about as busy as one source keeps it.
 constexpr uint64_t kVmsOfLeewayInARack = 2;
-// How far ahead of the best host one may get for already having a link from the source.
-constexpr size_t kMostVmsAhead = 3;
+// A source's first VMs go to different racks. Redirection knows a slow destination only by comparison with others.
+constexpr size_t kVmsBeforeARun = 3;
+// Among fewer hosts, or with a smaller part for each, sources cannot keep out of one another's way.
+constexpr size_t kFewestHostsForRuns = 7;
+constexpr uint64_t kShortestRun = 4;
+// A rack gets about half as far ahead of the best by chance alone.
+constexpr size_t kMostVmsAheadInARack = 6;
 
 // A migration may take a spare place of VMs that are not moving, rather than wait behind more VMs than this.
 uint64_t charge_in_vms(double loss_to_others) {
@@ -55,8 +60,8 @@ Placement::Choice Placement::choose(const Wish& wish) const {
   }
   if (best.cost.doubts.any()) return {.host = best.host, .doubts = best.cost.doubts};
   if (const Host* neighbour = neighbour_as_good_as(best, search)) return {.host = neighbour};
-  const Host* acquaintance = wish.at_once ? acquaintance_as_good_as(best, search) : nullptr;
-  return {.host = acquaintance ? acquaintance : best.host};
+  const Host* in_run = wish.at_once > 0 ? next_in_run(best, search) : nullptr;
+  return {.host = in_run ? in_run : best.host};
 }
 
 // What stays in its rack crosses no uplink. That is worth a slightly busier host.
@@ -70,27 +75,33 @@ const Host* Placement::neighbour_as_good_as(const Candidate& best, const Search&
   return neighbour.cost.host_load <= best.cost.host_load + leeway ? neighbour.host : nullptr;
 }
 
-// A source with many attempts under way does better to use the links that it has. That loads the destinations less
-// evenly, so it is done only while there are enough VMs left to even them out again.
-const Host* Placement::acquaintance_as_good_as(const Candidate& best, const Search& wish) const {
+// Attempts that are opened together are sent one after another, at times that nobody knows. Were each placed by itself,
+// sources would meet at random on a few destinations' links and uplinks, and leave others idle. So a source fills one
+// host to its fair part, then another in the same rack, and leaves that rack only if it gets ahead of the others.
+const Host* Placement::next_in_run(const Candidate& best, const Search& wish) const {
   const Seat* source = seat_of(wish.source);
-  if (!source || source->acquaintances.size() < kLinksEnough) return nullptr;
   const Seat& rival = seats_.at(best.host);
-  const size_t waiting = reserves_.waiting.by_requirements()[wish.need.requirements];
-  const size_t vms_ahead = std::min(waiting / (2 * rival.kind->hosts), kMostVmsAhead);
-  if (vms_ahead == 0) return nullptr;
-  const double leeway = (wish.size * vms_ahead).real();
+  const Kind& kind = *rival.kind;
+  if (!source || source->vms_sent < kVmsBeforeARun || kind.hosts < kFewestHostsForRuns) return nullptr;
+  const Seat& last = seats_.at(source->sent_to.back());
+  const auto* hosts = find(kind.racks, last.rack);
+  const size_t waiting = std::max<size_t>(reserves_.waiting.by_requirements()[wish.need.requirements], 1);
+  const Bytes leeway = wish.size * std::min(waiting / (2 * kind.racks.size()), kMostVmsAheadInARack);
+  const Rack& rack = racks_.at(last.rack);
+  if (!hosts || rack.rank.load > racks_.at(rival.rack).rank.load + leeway.real() / rack.width) return nullptr;
 
-  for (const Host* host : std::span(source->acquaintances).first(kLinksEnough - kDestinationsRemembered)) {
-    const Seat& seat = seats_.at(host);
-    if (seat.kind != rival.kind || seat.free_slots == 0 || seat.incoming.none()) continue;
-    if (!assess(seat, wish).is_as_harmless_as(best)) continue;
-    const Rack& rack = racks_.at(seat.rack);
-    if (seat.rank.load > rival.rank.load + leeway / seat.width) continue;
-    if (rack.rank.load > racks_.at(rival.rack).rank.load + 2 * leeway / rack.width) continue;
-    return host;
-  }
-  return nullptr;
+  const double opened = std::min(static_cast<double>(wish.at_once) / static_cast<double>(waiting), 1.0);
+  const double fair_load = opened * fair_load_;
+  if (fair_load < (wish.size * kShortestRun).real() / rival.width) return nullptr;
+  const auto will_do = [&](const Candidate& candidate) {
+    if (!candidate.is_as_harmless_as(best) || candidate.late_load > 0) return false;
+    const Seat& seat = seats_.at(candidate.host);
+    return seat.rank.load + wish.size.real() / seat.width <= fair_load;
+  };
+  if (last.kind == &kind && last.free_slots > 0 && will_do(assess(last, wish))) return last.room.host;
+  int patience = kPatience;
+  const Candidate next = best_in_rack(*hosts, wish, patience);
+  return will_do(next) ? next.host : nullptr;
 }
 
 Placement::Candidate Placement::best_of_kind(const Kind& kind, const Search& wish) const {

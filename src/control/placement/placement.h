@@ -142,8 +142,6 @@ class Placement : public Fleet::Listener {
  private:
   // A source sends to about three attempts at a time, so the next should differ from the last two.
   static constexpr size_t kDestinationsRemembered = 2;
-  // Twice that many links leave it a choice. Each further one costs two TLS handshakes, and pings.
-  static constexpr size_t kLinksEnough = 6;
 
   struct Seat;
 
@@ -228,8 +226,7 @@ class Placement : public Fleet::Listener {
     Bytes unsent;
     // Where its latest VMs were sent, newest last.
     std::vector<const Host*> sent_to;
-    // The same, further back and without repeats.
-    std::vector<const Host*> acquaintances;
+    size_t vms_sent = 0;
 
     // If every VM that may give its room up does so.
     Room at_best() const { return {room.host, room.offer, room.free + room.host->unsettled + held + queued_aside}; }
@@ -289,7 +286,7 @@ class Placement : public Fleet::Listener {
   Duration time_for(Bytes bytes, double width) const;
   Duration time_to_send(const Host& source, Bytes bytes) const;
   const Host* neighbour_as_good_as(const Candidate& best, const Search& wish) const;
-  const Host* acquaintance_as_good_as(const Candidate& best, const Search& wish) const;
+  const Host* next_in_run(const Candidate& best, const Search& wish) const;
   const Hold* kept_for(const Wish& wish) const;
   bool has_a_rare_model(const Kind& kind, const Names& besides) const;
   bool kept_for_others(const Kind& kind, const Need& need) const;
@@ -317,6 +314,8 @@ class Placement : public Fleet::Listener {
   PoolLoads pool_loads_;
   mutable ClearingSearch clearings_;
   Duration time_left_in_drains_{};
+  // Each host's load, if all that those drains have left were spread evenly.
+  double fair_load_ = 0;
   // The most that any host has sent.
   Rate fastest_source_;
   bool has_counted_all_ = false;

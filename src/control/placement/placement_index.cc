@@ -106,7 +106,12 @@ void Placement::set_bytes_left(std::span<const std::pair<const Host*, Bytes>> so
     longest = std::max(longest, time_to_send(*source, bytes));
   }
   double racks = 0;
-  for (const auto& [name, rack] : racks_) racks += rack.hosts > 0 ? rack.width : 0;
+  double links = 0;
+  for (const auto& [name, rack] : racks_) {
+    racks += rack.hosts > 0 ? rack.width : 0;
+    links += rack.links;
+  }
+  fair_load_ = links > 0 ? all.real() / links : 0;
   const Duration as_measured = intakes_.fleet().known() ? intakes_.fleet().time_for(all) : 0s;
   time_left_in_drains_ = std::max({longest, as_measured, time_for(all, racks)});
 }
@@ -159,10 +164,7 @@ void Placement::remember_destination(const Host& source, const Host& host) {
   auto& sent_to = seats_[&source].sent_to;
   if (sent_to.size() == kDestinationsRemembered) sent_to.erase(sent_to.begin());
   sent_to.push_back(&host);
-  auto& acquaintances = seats_[&source].acquaintances;
-  std::erase(acquaintances, &host);
-  if (acquaintances.size() == kLinksEnough) acquaintances.erase(acquaintances.begin());
-  acquaintances.push_back(&host);
+  ++seats_[&source].vms_sent;
 }
 
 void Placement::release(const HoldId& id) {
