@@ -222,6 +222,7 @@ class Placement : public Fleet::Listener {
     Bytes held_bytes;
     uint64_t chosen = 0;
     size_t reports_passed_over = 0;
+    size_t rates_reported = 0;
     // As a source: see set_unsent.
     Bytes unsent;
     // Where its latest VMs were sent, newest last.
@@ -316,6 +317,8 @@ class Placement : public Fleet::Listener {
   Duration time_left_in_drains_{};
   // Each host's load, if all that those drains have left were spread evenly.
   double fair_load_ = 0;
+  // Many attempts are being opened.
+  Time rush_until_{};
   // The most that any host has sent.
   Rate fastest_source_;
   bool has_counted_all_ = false;

@@ -9,6 +9,11 @@ namespace {
 
 // With each report of any source, so that one false measurement is forgotten.
 constexpr double kSourceFading = 0.0001;
+// In a rush of new attempts, a host's first rates only show how soon its sources began, and most of the VMs would be
+// placed by them. So they are ignored.
+constexpr size_t kHoldsInARush = 64;
+constexpr Duration kRushLingers = 500ms;
+constexpr size_t kFirstRates = 6;
 
 int size_class(const Resources& limits) {
   constexpr int kWidths = 64;
@@ -77,11 +82,13 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
     const Rate sent = Rate::of(Bytes{heartbeat.traffic().bytes_per_s()}, 1s);
     fastest_source_ = std::max(sent, Rate{fastest_source_.bytes_per_s * (1 - kSourceFading)});
   }
+  const Time now = reports_.of_host(host.name).heard_at;
+  if (holds_.size() >= kHoldsInARush) rush_until_ = now + kRushLingers;
   if (!heartbeat.has_received_bytes_per_s()) return;
+  if (++seats_[&host].rates_reported <= kFirstRates && now < rush_until_) return;
   const std::string& rack = host.spec().rack();
   const Rate rate = Rate::of(Bytes{heartbeat.received_bytes_per_s()}, 1s);
-  if (intakes_.on_report(reports_.of_host(host.name).heard_at, host.name, rack, racks_[rack].hosts, rate))
-    on_report_about(host);
+  if (intakes_.on_report(now, host.name, rack, racks_[rack].hosts, rate)) on_report_about(host);
 }
 
 // Reports only move a host a little within the indexes, so among thousands of migrations most are passed over.
