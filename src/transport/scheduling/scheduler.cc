@@ -552,7 +552,8 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
     const bool brief = outflow.round_left() <= tuning_.worthwhile_chunk * 2;
     const Urgency urgency = brief ? std::min(demand.urgency, Urgency::kLaterRound) : demand.urgency;
     const bool first_round = urgency == Urgency::kFirstRound;
-    const bool near = brief || outflow.begun() || ahead <= soon;
+    // One that was served only while another's path lagged goes back to waiting.
+    const bool near = brief || (outflow.begun() && !entry->held_back) || ahead <= soon;
     if (!first_round || outflow.memory_left() <= (near ? soon : Bytes{})) outflow.release_devices();
     if (first_round) ahead += outflow.round_left();
     const Scope initial = near ? Scope::kInitial : Scope::kScouts;
