@@ -233,13 +233,17 @@ Duration DeviceWatch::longest_regrowth_load() const {
 }
 
 // Time for a load and a few regrowths. A first load that has not ended may be far from ending.
+// The only load that has been timed may have waited long for the link, among many attempts that began together. So
+// where it can be seen, only the time since the destination had the batch counts.
 Duration DeviceWatch::lead(Time now) const {
   Duration longest{};
   for (const Device& device : devices_) {
     if (!device.can_regrow) continue;
     if (device.load_time) {
-      longest = std::max(longest, 4 * *device.load_time);
-    } else if (!device.loading.empty()) {
+      longest = std::max(longest, 4 * (device.last_load > Duration::zero() ? device.last_load : *device.load_time));
+    } else if (device.has_batch_since) {
+      longest = std::max(longest, 20 * device.loading_for(now));
+    } else if (!device.loading.empty() && device.taken > 0) {
       longest = std::max(longest, 20 * (now - load_began(device)));
     }
   }
