@@ -169,6 +169,14 @@ Duration DeviceWatch::time_to_load_final() const {
   return time_to_load([](const Device& device) { return device.final_size; });
 }
 
+Rate DeviceWatch::load_rate() const {
+  Rate slowest;
+  for (const Device& device : devices_) {
+    if (device.bulk_load.has_estimate()) slowest = lower(slowest, device.bulk_load.rate());
+  }
+  return slowest;
+}
+
 template <typename Predicate>
 std::vector<uint32_t> DeviceWatch::those(Predicate predicate) const {
   std::vector<uint32_t> numbers;

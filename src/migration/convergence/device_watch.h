@@ -86,6 +86,8 @@ class DeviceWatch {
   Duration time_to_load_dirty() const;
   Duration time_to_load_backlog() const;
   Duration time_to_load_final() const;
+  // See Demand::load_rate.
+  Rate load_rate() const;
 
   // Devices whose initial state is not all loaded; whose last query failed; that have regrown since then.
   std::vector<uint32_t> waiting() const;

@@ -18,7 +18,8 @@ class LoadMeter {
   }
 
   // Zero until there is an estimate.
-  Duration time_for(Bytes bytes) const { return samples_ < kSamplesToEstimate ? Duration{} : best_.time_for(bytes); }
+  Duration time_for(Bytes bytes) const { return has_estimate() ? best_.time_for(bytes) : Duration{}; }
+  bool has_estimate() const { return samples_ >= kSamplesToEstimate; }
   Rate rate() const { return best_; }
   // Whether the estimate is good enough to refuse a migration on.
   bool settled() const { return samples_ >= kSamplesToSettle; }

@@ -72,7 +72,8 @@ class Source {
 
   // What it has yet to send for the first time; or, while a cap puts its pause off, all that is left.
   Bytes unsent(Time now) const;
-  Duration longest_load(Time now) const { return devices_.longest_load(now); }
+  // Of initial state, or of the bulk state that is left.
+  Duration longest_load(Time now) const { return std::max(devices_.longest_load(now), devices_.time_to_load_dirty()); }
   v1::Progress report(Time now);
 
  private:

@@ -166,6 +166,7 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
   const bool may_pause = is_cleared && !is_put_off && !situation.waits_for_cap() && situation.has_time_to_stop() &&
                          !situation.waits_for_flush();
   const bool converged = convergence_.advance(situation, is_cleared, may_pause, demand_, actions);
+  demand_.load_rate = devices_.load_rate();
   std::optional<cluster::Ending> verdict = legacy_verdict();
   if (!verdict) verdict = convergence_.verdict(situation);
   const bool is_late = verdict && verdict->failure().reason() == v1::REASON_DEADLINE;

@@ -127,14 +127,18 @@ void Outflow::refresh() {
       stream.round_end.reset();
     }
   }
+  longest_stream_left_ = {};
+  for (const Stream& stream : streams_)
+    longest_stream_left_ = std::max(longest_stream_left_, stream.unread + Bytes{stream.read - stream.sent});
   for (const Scope scope : {Scope::kScouts, Scope::kInitial, Scope::kEverything}) {
     const auto busy = [&](const Stream& stream) {
       return sendable(stream, for_devices(scope)) > 0 || wants_read(stream, for_devices(scope)) ||
              (stream.reading && *stream.reading <= scope && !read_is_overdue_);
     };
     const bool memory = scope == Scope::kEverything && !memory_.round_left().none();
-    work_[static_cast<size_t>(scope)] =
-        demand_.round > 0 && (unconfirmed_.has_lost() || memory || std::ranges::any_of(streams_, busy));
+    const bool devices = std::ranges::any_of(streams_, busy);
+    if (scope == Scope::kEverything) device_work_ = demand_.round > 0 && devices;
+    work_[static_cast<size_t>(scope)] = demand_.round > 0 && (unconfirmed_.has_lost() || memory || devices);
   }
 }
 

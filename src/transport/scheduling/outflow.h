@@ -40,6 +40,8 @@ class Outflow {
 
   // Whether it has bytes to send, or could read some. A device that has no room at the destination has neither.
   bool has_work(Scope scope) const { return work_[static_cast<size_t>(scope)]; }
+  // The same, leaving memory out.
+  bool has_device_work() const { return device_work_; }
   // A read that has been out for `patience` stops counting as work, so that the link goes to other attempts.
   void watch_reads(Time now, Duration patience);
   // Asks devices for whatever fits their windows. False if there is nothing to ask.
@@ -54,6 +56,8 @@ class Outflow {
   // Whether any of its bulk state has gone, and roughly how much of the round has not.
   bool begun() const { return begun_; }
   Bytes round_left() const;
+  // The most that any one device has yet to send.
+  Bytes longest_stream_left() const { return longest_stream_left_; }
   Bytes sent() const { return sent_; }
   bool has_bytes_in_flight() const { return !in_flight_.none(); }
   // It has sent its initial state several times over without once catching up with it, or many times over in all.
@@ -112,6 +116,7 @@ class Outflow {
   migration::Demand demand_;
   uint64_t round_ = 0;
   std::array<bool, 3> work_{};
+  bool device_work_ = false;
   bool devices_held_ = true;
   bool begun_ = false;
   uint32_t reads_out_ = 0;
@@ -122,6 +127,7 @@ class Outflow {
 
   // Of all streams.
   Bytes unread_;
+  Bytes longest_stream_left_;
   Bytes sent_;
   Bytes arrived_;
   Bytes in_flight_;

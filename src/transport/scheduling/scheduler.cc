@@ -534,6 +534,23 @@ Time Scheduler::ping_every(Time now, const Entry& entry, Duration period) {
   return entry.route->pinged_at + period;
 }
 
+Rate Scheduler::slowest_load_rate() const {
+  Rate slowest;
+  for (const auto& entry : entries_) slowest = lower(slowest, entry->outflow.demand().load_rate);
+  return slowest;
+}
+
+// How long the destination's devices need for the rest of its first round; but 0 if the link needs longer for that
+// round and those `ahead` of it. Devices load in parallel, so the link can feed several VMs' at once.
+Duration Scheduler::load_that_outlasts_link(const Entry& entry, Bytes ahead, Rate if_unmeasured) const {
+  // A device also loads later rounds, and its measured rate is its best.
+  constexpr double kMargin = 1.5;
+  const Outflow& outflow = entry.outflow;
+  const Rate rate = outflow.demand().load_rate.known() ? outflow.demand().load_rate : if_unmeasured;
+  const Duration load = rate.known() ? rate.time_for(outflow.longest_stream_left()) : Duration{};
+  return scaled(load, kMargin) > link_rate().time_for(ahead + outflow.round_left()) ? load : Duration{};
+}
+
 std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
   for (auto& [link, route] : routes_) {
     route.kept_clear = false;
@@ -541,6 +558,7 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
   }
   std::vector<Claim> claims;
   Bytes ahead;
+  const Rate slowest_load = slowest_load_rate();
   for (const auto& entry : entries_) {
     Outflow& outflow = entry->outflow;
     const migration::Demand& demand = outflow.demand();
@@ -552,9 +570,11 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
     const bool brief = outflow.round_left() <= tuning_.worthwhile_chunk * 2;
     const Urgency urgency = brief ? std::min(demand.urgency, Urgency::kLaterRound) : demand.urgency;
     const bool first_round = urgency == Urgency::kFirstRound;
+    const Duration load = first_round ? load_that_outlasts_link(*entry, ahead, slowest_load) : Duration{};
+    const bool devices_first = load > tuning_.tick;
     // One that was served only while another's path lagged goes back to waiting.
-    const bool near = brief || (outflow.begun() && !entry->held_back) || ahead <= soon;
-    if (!first_round || outflow.memory_left() <= (near ? soon : Bytes{})) outflow.release_devices();
+    const bool near = brief || devices_first || (outflow.begun() && !entry->held_back) || ahead <= soon;
+    if (!first_round || devices_first || outflow.memory_left() <= (near ? soon : Bytes{})) outflow.release_devices();
     if (first_round) ahead += outflow.round_left();
     const Scope initial = near ? Scope::kInitial : Scope::kScouts;
     const bool paused = demand.urgency == Urgency::kPaused;
@@ -565,6 +585,10 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
       claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kReserved, Scope::kEverything});
     } else if (!paused && outflow.has_work(initial)) {
       claims.push_back({entry.get(), entry->goes_last() ? Urgency::kFlooding : Urgency::kInitial, initial});
+    } else if (!entry->held_back && devices_first && outflow.has_device_work()) {
+      // It is rounded, or attempts that are about level would change places at every chunk.
+      const Duration load_left = load - load % (5 * tuning_.tick);
+      claims.push_back({entry.get(), Urgency::kSlowDevices, Scope::kEverything, /*early=*/false, load_left});
     } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
       claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
     }
@@ -573,7 +597,7 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
   std::ranges::stable_sort(claims, {}, [](const Claim& claim) {
     const Entry& entry = *claim.entry;
     const Bytes cost = entry.overdue ? entry.cost() : Bytes{};
-    return std::tuple{claim.urgency != Urgency::kPaused, !entry.overdue, cost, claim.urgency};
+    return std::tuple{claim.urgency != Urgency::kPaused, !entry.overdue, cost, claim.urgency, -claim.load_left};
   });
   return claims;
 }

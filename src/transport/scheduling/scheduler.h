@@ -139,6 +139,8 @@ class Scheduler {
     Outflow::Scope scope{};
     // Its turn is a long way off.
     bool early = false;
+    // If it is to feed slow devices: about how long they have yet to load.
+    Duration load_left{};
   };
 
   void insert(std::unique_ptr<Entry> entry);
@@ -157,6 +159,8 @@ class Scheduler {
   void watch_pause(Time now, Entry& entry) const;
   void count_waits(Time now);
   void note_who_is_overtaken(const std::vector<Claim>& chosen);
+  Rate slowest_load_rate() const;
+  Duration load_that_outlasts_link(const Entry& entry, Bytes ahead, Rate if_unmeasured) const;
   std::vector<Claim> claims(Time now);
   size_t usual_routes() const;
   size_t choose(Time now, std::vector<Claim>& claims);
