@@ -638,6 +638,7 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
     const bool lagging = route.path.lagging(now);
     if (route.serving++ == 0) {
       route.urgency = claim.urgency;
+      route.slow = is_slow;
       ++(lagging ? lagging_routes : is_slow ? slow_routes : usual);
     }
     link_is_taken |= !lagging && claim.urgency <= Urgency::kReserved;
@@ -645,6 +646,20 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
   });
   has_room_ = slow_routes > 0 && usual < most_usual;
   return usual + lagging_routes;
+}
+
+// A destination knows only the most that has arrived in an interval, idle time included, so the path's own rate counts
+// too. If both are low, the queue that the host's other paths keep uses up the usual room to grow, and the path would
+// stay slow for good. So a slow path gets more room for as long as it meets no longer a queue than they do.
+Rate Scheduler::part_of_destination(const Route& route) const {
+  const Rate usual = with_room_to_grow(route.share.known() ? std::max(route.share, route.path.rate()) : route.share);
+  if (!route.slow) return usual;
+  Duration common_trip = route.path.planned_trip();
+  for (const auto& [link, other] : routes_) {
+    if (other.serving == 0 || other.slow || route.queue() > other.queue() + kNoQueue * tuning_.slack) continue;
+    common_trip = std::max(common_trip, route.path.round_trip() + kNoQueue * tuning_.slack);
+  }
+  return Rate::of(usual.in(common_trip), route.path.planned_trip());
 }
 
 // The least of its shares of the host's link, of the rack's uplink and of the destination's link. The rack's is a part
@@ -658,10 +673,7 @@ Rate Scheduler::due(Time now, const Claim& claim, size_t routes) const {
   if (now < growing_until_) return {};
   const bool by_share = controller_listens_ && !contention_.behind();
   const Rate of_host = lower(with_room_to_grow(meter_.best()), by_share ? share() : Rate{});
-  // A destination knows only the most that has arrived in an interval, spells of quiet included.
-  const Route& route = *claim.entry->route;
-  const Rate of_destination = route.share.known() ? std::max(route.share, route.path.rate()) : route.share;
-  return lower({of_host.bytes_per_s / static_cast<double>(routes)}, with_room_to_grow(of_destination));
+  return lower({of_host.bytes_per_s / static_cast<double>(routes)}, part_of_destination(*claim.entry->route));
 }
 
 // Sets the path's window and congestion control, and opens the channels that it needs.

@@ -90,10 +90,12 @@ class Scheduler {
     // What it last carried with the whole bottleneck to itself.
     Rate reserved_rate;
     Time quiet_until{};
-    // In the present pump: it is kept clear for a pause; how many attempts it serves; and the most urgent of them.
+    // In the present pump: it is kept clear for a pause; how many attempts it serves; the most urgent of them; and
+    // whether it is served as a slow route.
     bool kept_clear = false;
     uint32_t serving = 0;
     migration::Urgency urgency{};
+    bool slow = false;
 
     Duration queue() const { return path.round_trip() - std::min(distance, path.round_trip()); }
   };
@@ -164,6 +166,7 @@ class Scheduler {
   std::vector<Claim> claims(Time now);
   size_t usual_routes() const;
   size_t choose(Time now, std::vector<Claim>& claims);
+  Rate part_of_destination(const Route& route) const;
   Rate due(Time now, const Claim& claim, size_t routes) const;
   void prepare(Time now, const Claim& claim, size_t routes);
   void serve(Time now, const Claim& claim);

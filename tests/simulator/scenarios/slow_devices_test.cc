@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/simulator/alone.h"
+#include "tests/simulator/scenarios/stage.h"
 
 namespace baton::simulator {
 namespace {
@@ -86,6 +87,29 @@ TEST(SlowDevices, WithNoBulkStateToMeasureOnePauseFindsOutAndLeavesTimeToResume)
   const v1::Migration migration = migrate(alone);
   EXPECT_EQ(migration.failure().reason(), v1::REASON_PAUSE_BUDGET);
   EXPECT_EQ(migration.tally().pauses_undone(), 1);
+}
+
+Duration drain_six_of(const v1::VmSpec& spec) {
+  Scenario scenario{.fleet = {.racks = 2, .controllers = 1}};
+  scenario.fleet.hosts.assign(3, {.link = Rate::of(224_MiB, 1s)});
+  for (int i = 0; i < 6; ++i) scenario.add_vm(host_name(0), {}).spec = spec;
+  Stage stage(scenario, /*seed=*/1);
+  const Time began = stage.world.now();
+  v1::StartDrainRequest request;
+  request.mutable_selector()->add_hosts(host_name(0));
+  Client client(stage.world, "tester");
+  client.change(&control::Api::start_drain, request);
+  const auto has_left = [](const auto& vm) { return vm.second.owner() != host_name(0); };
+  stage.world.run_until([&] { return std::ranges::all_of(stage.world.records.vms, has_left); }, 30s);
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+  // A path that stayed slow would have its attempts redirected.
+  for (const auto& [name, migration] : stage.world.records.migrations) EXPECT_EQ(migration.attempts(), 1) << name;
+  return stage.world.now() - began;
+}
+
+// The link needs 3.1 s for all six. If the last VM's devices waited for its turn, they would load until after 4.5 s.
+TEST(SlowDevices, ADrainFeedsThemWhileEarlierVmsMemoryWaits) {
+  EXPECT_LT(drain_six_of(with_slow_devices(0, 1ms, 0).spec), 4s);
 }
 
 Alone rewritten_faster_than_loaded() {
