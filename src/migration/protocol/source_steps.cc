@@ -274,17 +274,20 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
 
 // An attempt that begins to send fills a window at once, perhaps after the last ping has measured the grant's way.
 // Windows are large where round trips are long, and a long pause has little time to wait behind even a small one.
-// Other migrations stand still meanwhile, so a pause with much time to spare does not ask for that.
+// Other migrations stand still meanwhile, so a pause with much time to spare does not ask for that. A fast path
+// needs less to spare.
 // Once a pause has overrun, their bursts are suspect too: in a short queue they cost it packets, and each a timeout.
 bool Source::grant_needs_quiet(const Situation& situation) const {
   constexpr Duration kAmpleSpare = 500ms;
   constexpr Duration kShortPause = 500ms;
+  constexpr Bytes kManyFirstWindows = 2_MiB;
   const Duration length = pause_without_stalls(situation, lateness());
   const Duration spare = limits_.pause_budget - length;
   const bool suspect = flow_.path_failed_a_pause || undone_earlier_ > 0;
   if (suspect && (length < kShortPause || spare < kAmpleSpare)) return true;
+  const bool windows_are_brief = flow_.path_rate.in(spare / 4) > kManyFirstWindows;
   return flow_.round_trip - 2 * lateness() > limits_.pause_budget / 10 ||
-         spare < std::min(limits_.pause_budget / 2, kAmpleSpare);
+         spare < std::min(limits_.pause_budget / (windows_are_brief ? 3 : 2), kAmpleSpare);
 }
 
 // Starvation comes in bursts, so a host that has just been late is likely to be late again.

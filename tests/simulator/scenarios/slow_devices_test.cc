@@ -112,6 +112,13 @@ TEST(SlowDevices, ADrainFeedsThemWhileEarlierVmsMemoryWaits) {
   EXPECT_LT(drain_six_of(with_slow_devices(0, 1ms, 0).spec), 4s);
 }
 
+TEST(SlowDevices, OnAFastPathTheirLongPausesDoNotStopOtherMigrations) {
+  v1::VmSpec spec = with_slow_devices(170, 1ms, 0).spec;
+  spec.mutable_devices(0)->clear_behaviour();
+  // The link needs 3 s, and would stand idle for 0.85 s more.
+  EXPECT_LT(drain_six_of(spec), 3500ms);
+}
+
 Alone rewritten_faster_than_loaded() {
   Alone alone = with_slow_devices(10, 10ms, 10);
   alone.spec.mutable_devices(0)->mutable_behaviour()->set_dirty_bytes_per_s(3 * kLoadRate.bytes_per_s);
