@@ -36,7 +36,9 @@ Bytes Path::window() const {
   const Bytes while_no_queue = present_rate_.in(idle_trip() + short_queue() * 3 / 4);
   // A queue on the way back delays the answers, and a smaller window would not shorten it.
   const Bytes unanswered = present_rate_.in(std::min(on_return_, round_trip() - idle_trip()));
-  return std::max({planned, while_no_queue, least_chunk() + service_.extra}) + unanswered;
+  // What has arrived behind a lost packet is in no queue either, but cannot be confirmed yet.
+  const Bytes behind_a_loss = present_rate_.in(service_.awaits_repairs ? 2 * least_trip() : Duration{});
+  return std::max({planned, while_no_queue, least_chunk() + service_.extra}) + unanswered + behind_a_loss;
 }
 
 // Smaller chunks cost more for each byte. But on a slow path, even one whole packet is too long a queue.

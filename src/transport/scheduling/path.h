@@ -64,6 +64,8 @@ class Path {
     bool only_workers = false;
     // What a VM that is paused has to send.
     Bytes pause_size;
+    // Packets are being lost, and each takes a long round trip to repair.
+    bool awaits_repairs = false;
   };
 
   // Where the next chunk should go, and how large it may be.

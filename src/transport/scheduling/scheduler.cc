@@ -692,18 +692,19 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
   // A connection that is to win a share from tenants must always have chunks waiting.
   const Bytes extra = tuning_.worthwhile_chunk * 4 * ((contention_.connections() - 1) / routes);
   const bool fast = std::min<size_t>(for_threads / routes, channels) >= kManyThreads;
+  const bool is_long = path.idle_trip() > kLongTrip * tuning_.slack;
   path.serve({.due = due(now, claim, routes),
               .cap = paused ? Rate{} : cap_.rate(),
               .channels = channels,
               .extra = extra,
               .whole_packets = !contention_.shares_its_link(),
               .only_workers = fast,
-              .pause_size = entry.outflow.demand().pause_size});
+              .pause_size = entry.outflow.demand().pause_size,
+              .awaits_repairs = is_long && contention_.lossy()});
   const Duration met = std::chrono::floor<std::chrono::milliseconds>(path.round_trip());
   peers_.set_options(entry.link, {.paused = paused,
                                   .paced = contention_.lossy() || for_threads < kManyThreads,
-                                  .bold = uses_reservation(entry) || contention_.bold() ||
-                                          path.idle_trip() > kLongTrip * tuning_.slack,
+                                  .bold = uses_reservation(entry) || contention_.bold() || is_long,
                                   .local_queue = contention_.shares_its_link() ? met : Duration{}});
 
   const bool spares = contention_.lossy() && entry.route->takes_repeats;
