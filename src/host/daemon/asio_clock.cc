@@ -9,10 +9,19 @@
 
 namespace baton::host {
 
-AsioClock::AsioClock(boost::asio::io_context& io, std::function<void()> on_wake)
-    : io_(io), on_wake_(std::move(on_wake)), timer_(io) {
+AsioClock::AsioClock(boost::asio::io_context& io, std::function<void()> on_wake,
+                     std::function<void(Haste)> hurry_others)
+    : io_(io), on_wake_(std::move(on_wake)), hurry_others_(std::move(hurry_others)), timer_(io) {
   if (set_haste(Haste::kInPause)) statistics_ = Descriptor{::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)};
   set_haste(Haste::kShortTurns);
+}
+
+// This thread has the priority first and last, or it might have to wait before it could change the others'.
+void AsioClock::hurry(bool on) {
+  const Haste haste = on ? Haste::kInPause : Haste::kShortTurns;
+  if (on) set_haste(haste);
+  hurry_others_(haste);
+  if (!on) set_haste(haste);
 }
 
 // The second figure is the time spent on a run queue, in nanoseconds.

@@ -14,11 +14,14 @@ namespace baton::host {
 
 class AsioClock final : public Clock {
  public:
-  AsioClock(boost::asio::io_context& io, std::function<void()> on_wake);
+  // `hurry_others` is for the other threads that a pause waits for.
+  AsioClock(
+      boost::asio::io_context& io, std::function<void()> on_wake,
+      std::function<void(Haste)> hurry_others = [](Haste) {});
 
   Time now() const override { return Time::clock::now(); }
   void wake_at(Time time) override;
-  void hurry(bool on) override { set_haste(on ? Haste::kInPause : Haste::kShortTurns); }
+  void hurry(bool on) override;
   Duration time_behind_ordinary_work() override;
 
  private:
@@ -27,6 +30,7 @@ class AsioClock final : public Clock {
 
   boost::asio::io_context& io_;
   const std::function<void()> on_wake_;
+  const std::function<void(Haste)> hurry_others_;
   boost::asio::steady_timer timer_;
   Time wanted_ = kNever;
   // The agent moves its wake after nearly every event, and moving the timer costs a system call. So the timer only
