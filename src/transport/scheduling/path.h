@@ -81,6 +81,7 @@ class Path {
   explicit Path(const Tuning& tuning) : tuning_(tuning), channels_(1), meter_(100 * tuning.slack) {}
 
   void serve(const Service& service) { service_ = service; }
+  bool uses_only_workers() const { return service_.only_workers; }
   Duration planned_trip() const;
   Bytes window() const;
   // A paused VM does not wait for the window.

@@ -28,9 +28,6 @@ constexpr size_t kUsualChannels = 8;
 constexpr Rate kBusyChannel = Rate::of(400_MiB, 1s);
 // From this many threads' worth of state on a path, the agent's own thread has enough to do in keeping them busy.
 constexpr size_t kManyThreads = 4;
-// Pacing costs processor time. So until packets are lost, only a larger window than this is paced, and not on a host
-// that needs many threads.
-constexpr Bytes kLargestBurst = 384_KiB;
 // In slacks: an idle round trip on which Cubic is too slow to recover from a loss; and the time between a pause's
 // pings.
 constexpr int kLongTrip = 8;
@@ -615,6 +612,21 @@ size_t Scheduler::usual_routes() const {
   return std::max(static_cast<size_t>(std::lround(1.5 * filled)), kUsualRoutes);
 }
 
+// On a fast path, a pause's bytes would wait for the threads that carry other VMs', whatever their destination. So
+// those are held until the bytes have landed. That idles the link, so it lasts only a small part of the VM's own
+// transfer.
+bool Scheduler::pause_needs_workers(Time now, const Entry& entry) const {
+  constexpr int kMostSlacks = 20;
+  constexpr int kPartsOfTransfer = 20;
+  const Outflow& outflow = entry.outflow;
+  if (entry.paused_at == kNever || !entry.route->path.uses_only_workers()) return false;
+  const bool landed =
+      outflow.demand().to_the_end && !outflow.has_work(Scope::kEverything) && !outflow.has_bytes_in_flight();
+  const Duration longest =
+      std::min(kMostSlacks * tuning_.slack, link_rate().time_for(outflow.sent()) / kPartsOfTransfer);
+  return !landed && now - entry.paused_at < longest;
+}
+
 // Keeps the claims that are to be served, and returns how many paths they use that are not slow.
 size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
   const size_t most_usual = usual_routes();
@@ -622,7 +634,8 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
   size_t usual = 0;
   size_t slow_routes = 0;
   size_t lagging_routes = 0;
-  bool link_is_taken = false;
+  bool link_is_taken =
+      std::ranges::any_of(entries_, [&](const auto& entry) { return pause_needs_workers(now, *entry); });
   const bool link_is_kept = std::ranges::any_of(entries_, [&](const auto& entry) {
     return entry->outflow.demand().keeps_link && !entry->route->path.lagging(now);
   });

@@ -165,6 +165,7 @@ class Scheduler {
   Duration load_that_outlasts_link(const Entry& entry, Bytes ahead, Rate if_unmeasured) const;
   std::vector<Claim> claims(Time now);
   size_t usual_routes() const;
+  bool pause_needs_workers(Time now, const Entry& entry) const;
   size_t choose(Time now, std::vector<Claim>& claims);
   Rate part_of_destination(const Route& route) const;
   Rate due(Time now, const Claim& claim, size_t routes) const;
