@@ -24,6 +24,9 @@ class DirtyLog {
   // About how much has been written since the last call, even to pages that were dirty already. It changes no round.
   // Always 0 if the hypervisor cannot tell.
   virtual Bytes sample_writes() { return {}; }
+  // A real guest's process finds the pages of the first round while that is being sent. This adds those that it has
+  // found by its latest status. None of them has been sent before.
+  virtual void take_in_found() {}
   // Adds those writes to the round, and starts noting writes afresh.
   virtual void begin_round() = 0;
   // Moves up to `most` of the round into the chunk's `pages` and `bytes`. A page that has been written again

@@ -13,16 +13,25 @@ constexpr Duration kLookAtPortsEvery = 20ms;
 IncomingSocket begin_incoming(Machine& machine) {
   auto [socket, far_end] = hypervisor::socket_pair();
   machine.migrate("migrate-incoming", far_end);
-  return {std::move(socket), /*holds_end=*/static_cast<bool>(machine.memory())};
+  return {std::move(socket), /*holds_end=*/machine.spec().qemu().compare_memory()};
 }
 
 }  // namespace
 
-Receiver::Receiver(Machine& machine, const hypervisor::SharedLayout& shared)
-    : number_(stream_number(shared)), stream_(shared), machine_(machine), socket_(begin_incoming(machine)) {}
+Receiver::Receiver(Machine& machine, const hypervisor::SharedLayout& shared, bool takes_pages)
+    : number_(stream_number(shared)),
+      stream_(shared),
+      machine_(machine),
+      socket_(begin_incoming(machine)),
+      guest_layout_(takes_pages ? std::make_unique<hypervisor::SharedLayout>(machine.memory()) : nullptr) {}
+
+bool Receiver::has_more_for_qemu() const {
+  return stream_.offset() < landed_ || (pages_ && pages_->for_qemu().size() > 0);
+}
 
 void Receiver::watch(hypervisor::Poller& poller) const {
-  socket_.watch(poller, /*has_more=*/stream_.offset() < landed_);
+  socket_.watch(poller, has_more_for_qemu());
+  if (pages_) pages_->watch(poller);
   if (!ports_forward_) poller.wake_by(Time::clock::now() + kLookAtPortsEvery);
   if (memory_digest_.under_way()) poller.wake_by(Time::clock::now());
 }
@@ -31,7 +40,7 @@ std::optional<vm::Loading> Receiver::on_wake() {
   if (!ports_forward_) ports_forward_ = std::ranges::all_of(machine_.nics(), &Nic::forwards);
   socket_.on_wake();
   // After a failure QEMU exits, and says why.
-  const bool has_more = stream_.offset() < landed_ || socket_.holds_some();
+  const bool has_more = has_more_for_qemu() || socket_.holds_some();
   if (!socket_.is_open() && has_more && machine_.migration() == "completed") {
     throw handover::CorruptState("QEMU did not take all of the VM's state");
   }
@@ -39,10 +48,15 @@ std::optional<vm::Loading> Receiver::on_wake() {
   const uint64_t before = stream_.offset();
   while (stream_.offset() < landed_) {
     const std::span<std::byte> bytes = stream_.next(landed_);
-    const size_t length = socket_.write(bytes);
+    const size_t length = take(bytes);
     if (length == 0) break;
     stream_.hash(bytes.first(length));
     stream_.advance(length);
+  }
+  if (pages_) {
+    if (machine_.images().taken()) pages_->on_machine_built();
+    feed_qemu();
+    pages_->hash_some();
   }
   if (stream_.offset() == before) return std::nullopt;
   vm::Loading loading;
@@ -51,6 +65,22 @@ std::optional<vm::Loading> Receiver::on_wake() {
   progress.set_taken(stream_.offset());
   progress.set_loaded(stream_.offset());
   return loading;
+}
+
+size_t Receiver::take(std::span<const std::byte> bytes) {
+  if (stream_.offset() == 0 && guest_layout_ && ArrivingPages::begins(bytes.front())) pages_.emplace(*guest_layout_);
+  if (!pages_) return socket_.write(bytes);
+  pages_->add(bytes);
+  return bytes.size();
+}
+
+void Receiver::feed_qemu() {
+  ByteQueue& queue = pages_->for_qemu();
+  for (size_t length = 1; length > 0 && queue.size() > 0; queue.drop(length)) length = socket_.write(queue.bytes());
+}
+
+void Receiver::catch_up() {
+  if (pages_) pages_->hash_all();
 }
 
 void Receiver::load(const vm::Load& load) {
@@ -73,6 +103,7 @@ void Receiver::finish(const peer::Finish& finish) {
   machine_.halts().on_arrival(handover.halt());
   step_ = handover.step();
   sources_memory_ = handover.memory();
+  sources_pages_digest_ = handover.pages_digest();
   finished_ = true;
   landed_ = std::max(landed_, *finish.stream_ends().rbegin());
 }
@@ -80,7 +111,7 @@ void Receiver::finish(const peer::Finish& finish) {
 void Receiver::require_same_memory() const {
   const std::string pages = memory_digest_.differences_from(sources_memory_);
   if (pages.empty()) return;
-  if (stream_.digest() != sources_memory_.stream_digest()) {
+  if (stream_.digest() != sources_memory_.stream_digest() || (pages_ && pages_->digest() != sources_pages_digest_)) {
     throw handover::CorruptState("the guest's memory was damaged on its way here, in " + pages);
   }
   throw handover::CorruptState(
@@ -88,9 +119,23 @@ void Receiver::require_same_memory() const {
       "suspect a write that the source's QEMU or kernel did not track, and move no guest with those versions");
 }
 
+// No page can land any more. True once QEMU has been given the devices' state.
+bool Receiver::release_devices() {
+  if (has_released_devices_) return true;
+  if (stream_.offset() < landed_ || !pages_->hash_some()) return false;
+  // A comparison goes on, to name the pages.
+  if (pages_->digest() != sources_pages_digest_ && machine_.memory_to_compare() < 0) {
+    throw handover::CorruptState("the guest's memory was damaged on its way here");
+  }
+  pages_->on_all_landed();
+  feed_qemu();
+  return has_released_devices_ = true;
+}
+
 std::optional<peer::Seal> Receiver::digest() {
-  if (stream_.offset() < landed_ || !socket_.reach_last_byte()) return std::nullopt;
-  const std::optional<uint64_t> memory = memory_digest_.advance(machine_.memory());
+  if ((pages_ && !release_devices()) || has_more_for_qemu() || !socket_.reach_last_byte()) return std::nullopt;
+  const std::optional<uint64_t> memory =
+      memory_digest_.advance(machine_.memory_to_compare(), machine_.spec().memory_bytes());
   if (!memory) return std::nullopt;
   socket_.release();
   if (machine_.migration() != "completed") return std::nullopt;
@@ -101,7 +146,7 @@ std::optional<peer::Seal> Receiver::digest() {
     throw std::runtime_error("a bridge has stopped forwarding the guest's frames; check this host's network");
   }
   for (Nic& nic : machine_.nics()) nic.prepare_to_announce();
-  peer::Seal seal = stream_.seal(*memory);
+  peer::Seal seal = stream_.seal(*memory ^ (pages_ ? pages_->digest() : 0));
   machine_.history().on_arrived(step_, seal.digest());
   return seal;
 }

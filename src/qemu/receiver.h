@@ -1,17 +1,22 @@
-// How a QEMU guest arrives on a host: what lands in the window is written to QEMU.
+// How a QEMU guest arrives on a host: what lands in the window is written to QEMU. The guest's memory is either in
+// that stream, or lands in its file; the stream's first byte says which.
 #pragma once
 
 #include "hypervisor/handover/backend.h"
 #include "qemu/comparison/incoming_socket.h"
 #include "qemu/comparison/memory_digest.h"
 #include "qemu/machine/machine.h"
+#include "qemu/pages/arriving_pages.h"
 #include "qemu/stream.h"
 
 namespace baton::qemu {
 
 class Receiver final : public handover::Receiver {
  public:
-  Receiver(Machine& machine, const hypervisor::SharedLayout& shared);
+  Receiver(Machine& machine, const hypervisor::SharedLayout& shared, bool takes_pages);
+
+  // For the agent to land pages in. Null unless it takes them.
+  const hypervisor::SharedLayout* guest_layout() const { return guest_layout_.get(); }
 
   void watch(hypervisor::Poller& poller) const;
   // Call it after each wake's commands. Returns the news, if any.
@@ -21,16 +26,25 @@ class Receiver final : public handover::Receiver {
 
   bool ready() const override { return ports_forward_; }
   void load(const vm::Load& load) override;
+  void catch_up() override;
   void finish(const peer::Finish& finish) override;
   std::optional<peer::Seal> digest() override;
 
  private:
+  bool has_more_for_qemu() const;
+  size_t take(std::span<const std::byte> bytes);
+  void feed_qemu();
+  bool release_devices();
   void require_same_memory() const;
 
   const uint32_t number_;
   Stream stream_;
   Machine& machine_;
   IncomingSocket socket_;
+  std::unique_ptr<const hypervisor::SharedLayout> guest_layout_;
+  std::optional<ArrivingPages> pages_;
+  uint64_t sources_pages_digest_ = 0;
+  bool has_released_devices_ = false;
   uint64_t landed_ = 0;
   uint64_t step_ = 0;
   bool ports_forward_ = false;

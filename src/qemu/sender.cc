@@ -6,6 +6,7 @@
 #include "hypervisor/backends.h"
 #include "hypervisor/ipc/channel.h"
 #include "hypervisor/shape.h"
+#include "qemu/machine/command_line.h"
 
 namespace baton::qemu {
 namespace {
@@ -16,6 +17,12 @@ constexpr size_t kLargestRead = 1 << 20;
 // Pages of zeros fill a read slowly.
 constexpr Duration kLongestRead = 3ms;
 constexpr Duration kCountEvery = 100ms;
+// A long round has a scan this often, so that it can pass over hot pages, and the agent can see whether it gains. Each
+// costs the guest a fault for every page that it then writes, so those of a large guest are further apart.
+constexpr Duration kScanEvery = 1s;
+constexpr int kRestsForEachScan = 20;
+// A QEMU that writes more than this beside the guest's memory is kept waiting until the agent has read it.
+constexpr size_t kMostUnread = 64 << 20;
 // About what the vCPUs and the emulated devices come to.
 constexpr Bytes kMachineState = 384_KiB;
 // QEMU's message MIG_RP_MSG_SHUT, by which a destination says that it has loaded everything. Baton checks that by the
@@ -27,7 +34,8 @@ bool is_over(const std::string& status) {
 }
 
 // QEMU would otherwise fetch them from KVM after it has last read the dirty log. If a vCPU's thread is preempted as it
-// does, KVM notes that in the guest's record of stolen time. That write is harmless to lose, but fails a comparison.
+// does, KVM notes that in the guest's record of stolen time. That write is harmless to lose, but fails a comparison, as
+// it does the digest if it comes between the hashing of that page and its sending.
 void fetch_registers(Monitor& monitor) {
   monitor.post({.name = "human-monitor-command",
                 .arguments = {{"command-line", "info registers -a"}},
@@ -39,13 +47,21 @@ void fetch_registers(Monitor& monitor) {
 void Sender::watch(hypervisor::Poller& poller) const {
   const Time now = Time::clock::now();
   if (name_check_) name_check_->watch(poller);
-  if (mode_ == Mode::kParking) poller.wake_by(now + kLookWhileParking);
+  if (mode_ == Mode::kParking && !pages_) poller.wake_by(now + kLookWhileParking);
   const bool takes_all = mode_ == Mode::kSaving || mode_ == Mode::kClosing;
-  if ((takes_all && socket_) || (read_ && may_receive())) poller.watch(socket_.get());
-  if (read_ && stream_->offset() > read_->began_at) poller.wake_by(read_->answer_by);
+  if (pages_) {
+    pages_->watch(poller);
+    if (socket_ && (takes_all || pages_->stream().size() < kMostUnread)) poller.watch(socket_.get());
+    if (mode_ == Mode::kPrecopy && !pausing_) poller.wake_by(scan_at_);
+    if (read_ && mode_ != Mode::kSaving) poller.wake_by(read_->answer_by);
+  } else {
+    if ((takes_all && socket_) || (read_ && may_receive())) poller.watch(socket_.get());
+    if (read_ && stream_->offset() > read_->began_at) poller.wake_by(read_->answer_by);
+  }
   if (mode_ == Mode::kSaving && memory_digest_.under_way()) poller.wake_by(now);
   // Only a QEMU that has been asked something can be found silent.
-  if (read_ && mode_ != Mode::kSaving && machine_.monitor().idle()) poller.wake_by(counted_at_ + kCountEvery);
+  if ((read_ || query_waits_) && mode_ != Mode::kSaving && machine_.monitor().idle())
+    poller.wake_by(counted_at_ + kCountEvery);
 }
 
 void Sender::on_wake() {
@@ -53,28 +69,71 @@ void Sender::on_wake() {
     images_ = *std::move(result);
     name_check_.reset();
   }
-  if (mode_ == Mode::kParking && (machine_.is_parked() || !machine_.running())) mode_ = Mode::kPrecopy;
-  if (mode_ == Mode::kSaving) {
-    continue_switchover();
-    receive_unasked();
-  }
+  if (mode_ == Mode::kSaving) continue_switchover();
+  if (pages_) follow_pages();
+  if (mode_ == Mode::kParking && (is_parked() || !machine_.running())) mode_ = Mode::kPrecopy;
+  if (mode_ == Mode::kSaving && !pages_) receive_unasked();
   if (read_) serve_read();
-  // No pause can come before the first pass over the memory has ended, so until then the guest's disks are left alone.
-  machine_.flusher().set_wanted(mode_ == Mode::kPrecopy && !pausing_ && machine_.running() && machine_.passes() > 1);
+  // No pause can come before the first pass over the memory has been sent, so until then the guest's disks are left
+  // alone. The agent's first query follows its first round.
+  const bool is_sent_once = pages_ ? was_queried_ : machine_.passes() > 1;
+  machine_.flusher().set_wanted(mode_ == Mode::kPrecopy && !pausing_ && machine_.running() && is_sent_once);
   if (!pausing_ && machine_.running()) {
     for (Nic& nic : machine_.nics()) nic.close_recorder();
   }
   if (mode_ != Mode::kClosing) return;
   receive_unasked();
-  saved_ = std::vector<std::byte>();
-  saved_taken_ = 0;
-  if (!socket_ && is_over(machine_.migration())) mode_ = Mode::kIdle;
+  saved_ = {};
+  if (has_begun_ && std::exchange(owes_cancel_, false)) machine_.monitor().post({.name = "migrate_cancel"});
+  if (!is_over(machine_.migration())) return;
+  machine_.shim().withdraw();
+  if (!socket_) mode_ = Mode::kIdle;
+}
+
+void Sender::follow_pages() {
+  static std::array<std::byte, kLargestRead> bytes;
+  const Time now = Time::clock::now();
+  if (!pages_trouble_.empty()) return;
+  if (mode_ == Mode::kPrecopy && !pausing_ && now >= scan_at_) scan();
+  try {
+    if (mode_ == Mode::kSaving || pages_->stream().size() < kMostUnread) {
+      pages_->add(std::span(bytes).first(receive(bytes)));
+    }
+    if (!socket_ && mode_ == Mode::kSaving && machine_.migration() == "completed" && !pages_->is_between_frames()) {
+      throw GarbledFrame("the last frame is incomplete");
+    }
+    pages_->on_wake(machine_.passes(), /*may_go_on=*/mode_ == Mode::kPrecopy && !pausing_ && machine_.running());
+  } catch (const GarbledFrame& error) {
+    can_name_pages_ = false;
+    pages_trouble_ = std::string("QEMU's list of dirty pages cannot be followed, since ") + error.what() +
+                     "; the next attempt will take the guest's memory from QEMU itself";
+  } catch (const std::system_error& error) {
+    pages_trouble_ = error.what();
+  }
+  if (scan_began_ && !pages_->is_scanning()) on_scanned();
+  const bool waits_for_qemu = (read_ || query_waits_) && mode_ != Mode::kSaving;
+  if (waits_for_qemu && now >= counted_at_ + kCountEvery && machine_.monitor().idle()) count();
+}
+
+void Sender::scan() {
+  pages_->scan(machine_.passes());
+  scan_began_ = scan_began_.value_or(Time::clock::now());
+  scan_at_ = kNever;
+}
+
+void Sender::on_scanned() {
+  const Time now = Time::clock::now();
+  const bool was_first = pages_->named() <= machine_.memory()->size();
+  const Duration took = now - *std::exchange(scan_began_, std::nullopt);
+  scan_at_ = now + std::max(kScanEvery, was_first ? took : kRestsForEachScan * took);
+  dirty_.on_counters({.sent = pages_->named(), .pass_began = machine_.pass_began()});
+  if (std::exchange(query_waits_, false)) report();
 }
 
 // The guest runs on while a pause waits for a flush that is under way.
 bool Sender::busy() const {
-  return !machine_.monitor().idle() || read_ || name_check_ || mode_ == Mode::kParking || mode_ == Mode::kClosing ||
-         (pausing_ && machine_.flusher().is_flushing());
+  return !machine_.monitor().idle() || read_ || query_waits_ || name_check_ || mode_ == Mode::kParking ||
+         mode_ == Mode::kClosing || (pausing_ && machine_.flusher().is_flushing());
 }
 
 // The attempt in which QEMU falls silent is tried again. If it is still silent then, the migration ends as for any
@@ -94,6 +153,7 @@ std::string Sender::trouble() const {
   if (machine_.flusher().keeps_failing()) return "QEMU cannot flush the guest's disks";
   if (pausing_ && machine_.flusher().is_overdue(Time::clock::now())) return "a flush of the guest's disks does not end";
   if (!images_.trouble.empty()) return images_.trouble;
+  if (!pages_trouble_.empty()) return pages_trouble_;
   if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
   if (machine_.migration() == "failed") return "QEMU's migration failed: " + machine_.last_error();
   // It was read during the pause, or the kernel would not say that it was not parked.
@@ -111,23 +171,44 @@ std::string Sender::remedy() const {
   return images_.remedy;
 }
 
+void Sender::open(uint64_t attempt, const vm::BeginPrecopy& begin) {
+  machine_.history().on_attempt(attempt, begin);
+  destination_takes_pages_ = begin.takes_guest_pages();
+}
+
 void Sender::start_streams() {
   images_ = {};
   name_check_.emplace(machine_.images());
   stream_.emplace(shared_);
-  Descriptor far_end;
-  std::tie(socket_, far_end) = hypervisor::socket_pair();
+  machine_.halts().read_firmware_log(machine_.monitor());
+  if (destination_takes_pages_ && can_name_pages_ && machine_.shim().is_loaded()) {
+    start_naming_pages();
+  } else {
+    Descriptor far_end;
+    std::tie(socket_, far_end) = hypervisor::socket_pair();
+    machine_.migrate("migrate", far_end);
+  }
+  has_begun_ = !pages_;
   mode_ = Mode::kPrecopy;
   continued_ = false;
   round_ends_at_.reset();
   memory_digest_ = {};
   // The firmware and each page's header come on top.
   dirty_ = DirtyEstimate(Bytes{machine_.spec().memory_bytes()} * 101 / 100 + 1_MiB);
-  machine_.halts().read_firmware_log(machine_.monitor());
-  machine_.migrate("migrate", far_end);
   machine_.flusher().reset();
   // The first status gives the least that any pause will take.
   report().set_stop_us(to_us(time_to_load()));
+}
+
+void Sender::start_naming_pages() {
+  // Any offer is left over from an attempt that failed here.
+  machine_.shim().withdraw();
+  ShimLink::Sockets sockets = machine_.shim().offer();
+  pages_.emplace(machine_.memory(), memory_block_of(machine_.spec().qemu()), std::move(sockets.permits));
+  socket_ = std::move(sockets.frames);
+  machine_.migrate_naming_pages();
+  was_queried_ = false;
+  scan();
 }
 
 void Sender::close() {
@@ -136,12 +217,18 @@ void Sender::close() {
   images_ = {};
   name_check_.reset();
   read_.reset();
+  query_waits_ = false;
   if (mode_ != Mode::kIdle && mode_ != Mode::kClosing) {
     mode_ = Mode::kClosing;
     stream_.reset();
-    machine_.monitor().post({.name = "migrate_cancel"});
+    owes_cancel_ = !has_begun_;
+    if (has_begun_) machine_.monitor().post({.name = "migrate_cancel"});
   }
   resume();
+  // After `cont` has been asked for, since this waits for the threads that hash.
+  pages_.reset();
+  pages_trouble_.clear();
+  scan_began_.reset();
 }
 
 // Every way out of a pause comes through here, unless the guest leaves.
@@ -153,14 +240,17 @@ void Sender::resume() {
 
 void Sender::query() {
   round_ends_at_.reset();
-  count([this] { report(); });
+  if (!pages_ || !machine_.should_run()) return count([this] { report(); });
+  was_queried_ = query_waits_ = true;
+  scan();
+  follow_pages();
 }
 
 void Sender::count(std::function<void()> then) {
   counted_at_ = Time::clock::now();
   const auto on_return = [this, then = std::move(then)](const nlohmann::json& info) {
     if (!stream_) return;
-    if (info.contains("ram") && machine_.passes() > 0) {
+    if (!pages_ && info.contains("ram") && machine_.passes() > 0) {
       const nlohmann::json& ram = info["ram"];
       const uint64_t pages = ram.at("normal").get<uint64_t>() + ram.at("duplicate").get<uint64_t>();
       dirty_.on_counters(
@@ -182,7 +272,7 @@ void Sender::prepare_to_stop() {
   pausing_ = true;
   machine_.flusher().set_wanted(false);
   for (Nic& nic : machine_.nics()) nic.open_recorder();
-  if (!machine_.is_parked()) mode_ = Mode::kParking;
+  if (!is_parked()) mode_ = Mode::kParking;
 }
 
 Time Sender::stop() {
@@ -207,15 +297,21 @@ void Sender::read(const vm::Read& read) {
 
 void Sender::serve_read() {
   const uint64_t limit = std::min(read_->limit, read_->began_at + kLargestRead);
-  for (size_t length = 1; length > 0 && (mode_ == Mode::kSaving || may_receive()); stream_->advance(length)) {
+  if (mode_ == Mode::kSaving) {
+    fill_window(pages_ ? pages_->stream() : saved_, limit);
+    const bool has_some = stream_->offset() > read_->began_at;
+    return has_some || stream_->offset() >= limit || has_stream_ended() ? answer_read() : void();
+  }
+  if (pages_) return serve_read_beside_pages(limit);
+
+  for (size_t length = 1; length > 0 && may_receive(); stream_->advance(length)) {
     const std::span<std::byte> room = stream_->next(limit);
-    length = mode_ == Mode::kSaving ? take_saved(room) : receive(room);
+    length = receive(room);
+    stream_->hash(room.first(length));
   }
   const Time now = Time::clock::now();
   const bool has_some = stream_->offset() > read_->began_at;
   const bool is_full = stream_->offset() >= limit;
-  if (mode_ == Mode::kSaving) return has_some || is_full || !socket_ ? answer_read() : void();
-
   if (now >= counted_at_ + kCountEvery && machine_.monitor().idle()) count();
   const bool round_is_over = machine_.passes() >= round_ends_at_.value_or(0);
   if (!round_is_over && !is_full && !(has_some && now >= read_->answer_by)) return;
@@ -224,6 +320,20 @@ void Sender::serve_read() {
   // This ends the agent's round. It asks what is really left before it decides anything.
   statuses_.mutable_devices()->rbegin()->set_dirty_bytes(0);
   round_ends_at_.reset();
+}
+
+// The agent's first round lasts for as long as the stream grows, and takes in the pages that have been found at each
+// answer. So during the first scan every read is answered soon, and with something.
+void Sender::serve_read_beside_pages(uint64_t limit) {
+  if (pages_->is_first_scan()) {
+    if (Time::clock::now() < read_->answer_by) return;
+    if (pages_->stream().size() == 0) pages_->add_empty_frame();
+  }
+  fill_window(pages_->stream(), limit);
+  answer_read();
+  // This ends the stream's part in the agent's round.
+  if (!pages_->is_first_scan() && pages_->stream().size() == 0)
+    statuses_.mutable_devices()->rbegin()->set_dirty_bytes(0);
 }
 
 void Sender::answer_read() {
@@ -236,30 +346,39 @@ size_t Sender::receive(std::span<std::byte> into) {
   const ssize_t length = ::recv(socket_.get(), into.data(), into.size(), MSG_DONTWAIT);
   if (length == 0 || (length < 0 && errno != EAGAIN)) socket_ = {};
   if (length <= 0) return 0;
-  if (stream_) stream_->hash(into.first(length));
-  dirty_.on_read(Bytes{static_cast<uint64_t>(length)}, Time::clock::now());
+  has_begun_ = true;
+  if (!pages_) dirty_.on_read(Bytes{static_cast<uint64_t>(length)}, Time::clock::now());
   return length;
 }
 
 void Sender::receive_unasked() {
   static std::array<std::byte, kLargestRead> bytes;
-  saved_.insert(saved_.end(), bytes.begin(), bytes.begin() + receive(bytes));
+  saved_.add(std::span(bytes).first(receive(bytes)));
 }
 
-size_t Sender::take_saved(std::span<std::byte> into) {
-  const size_t length = std::min(into.size(), saved_.size() - saved_taken_);
-  std::copy_n(saved_.data() + saved_taken_, length, into.data());
-  saved_taken_ += length;
-  if (saved_taken_ == saved_.size()) {
-    saved_.clear();
-    saved_taken_ = 0;
+void Sender::fill_window(ByteQueue& from, uint64_t limit) {
+  for (size_t length = 1; length > 0; from.drop(length)) {
+    const std::span<std::byte> room = stream_->next(limit);
+    length = std::min(room.size(), from.size());
+    const std::span<const std::byte> bytes = from.bytes().first(length);
+    std::ranges::copy(bytes, room.begin());
+    stream_->hash(bytes);
+    stream_->advance(length);
   }
-  return length;
+}
+
+// The agent then has all of the stream, and has been told of every page.
+bool Sender::has_stream_ended() const {
+  if (socket_) return false;
+  return pages_ ? pages_->stream().size() == 0 && !pages_->is_scanning() : saved_.size() == 0;
 }
 
 void Sender::save() {
   machine_.history().on_switchover();
-  if (machine_.memory()) fetch_registers(machine_.monitor());
+  if (machine_.memory_to_compare() >= 0 || (pages_ && std::string_view(machine_.accelerator()) == kKvm)) {
+    fetch_registers(machine_.monitor());
+  }
+  if (pages_) pages_->begin_stop_copy();
   mode_ = Mode::kSaving;
   on_wake();
 }
@@ -272,18 +391,21 @@ void Sender::continue_switchover() {
 }
 
 std::optional<vm::Stopped> Sender::saved() {
-  if (socket_ || machine_.migration() != "completed") return std::nullopt;
-  const std::optional<uint64_t> memory = memory_digest_.advance(machine_.memory());
+  if (!has_stream_ended() || !pages_trouble_.empty() || machine_.migration() != "completed") return std::nullopt;
+  const std::optional<uint64_t> memory =
+      memory_digest_.advance(machine_.memory_to_compare(), machine_.spec().memory_bytes());
   if (!memory) return std::nullopt;
   vm::Stopped stopped;
-  *stopped.mutable_seal() = stream_->seal(*memory);
+  const uint64_t pages_digest = pages_ ? pages_->digest() : 0;
+  *stopped.mutable_seal() = stream_->seal(*memory ^ pages_digest);
   machine_.history().on_saved(stopped.seal().digest());
   vm::QemuHandover handover;
   handover.set_accelerator(machine_.accelerator());
   handover.set_step(machine_.history().step());
   *handover.mutable_halt() = machine_.halts().halt(Time::clock::now());
   *handover.mutable_images() = images_.identities;
-  if (machine_.memory()) {
+  handover.set_pages_digest(pages_digest);
+  if (machine_.memory_to_compare() >= 0) {
     *handover.mutable_memory() = memory_digest_.summary();
     handover.mutable_memory()->set_stream_digest(stream_->digest());
   }
@@ -301,11 +423,14 @@ vm::DeviceStatus& Sender::report() {
   vm::DeviceStatus& status = *statuses_.add_devices();
   status.set_device(stream_number(shared_));
   status.set_offset(stream_->offset());
+  const Bytes known = pages_ ? pages_->unmarked() + Bytes{pages_->stream().size()} : Bytes{saved_.size()};
   if (mode_ == Mode::kSaving) {
-    status.set_dirty_bytes(saved_.size() - saved_taken_);
-    status.set_ended(!socket_ && saved_.empty());
+    status.set_dirty_bytes(known.count());
+    status.set_ended(has_stream_ended());
   } else {
-    status.set_dirty_bytes(std::max<uint64_t>(dirty_.at(Time::clock::now(), machine_.pass_began()).count(), 1));
+    const bool is_all_known = pages_ && pages_->is_first_scan();
+    const Bytes unseen = is_all_known ? Bytes{} : dirty_.at(Time::clock::now(), machine_.pass_began());
+    status.set_dirty_bytes(std::max<uint64_t>((known + unseen).count(), 1));
     status.set_stop_copy_bytes(kMachineState.count());
     status.set_stop_us(to_us(machine_.flusher().expected(Time::clock::now()) + time_to_load()));
     status.set_resume_us(to_us(time_to_start_queues(machine_.spec().qemu())));

@@ -3,6 +3,9 @@
 // QEMU waits in precopy for a switchover acknowledgment that it is never given. A guest that has been stopped needs
 // none, so the switchover begins only on Baton's own `stop`. While nobody reads its stream QEMU is parked: it can
 // neither send nor switch over, and a pause can still be undone.
+//
+// The guest's memory goes apart from that stream (pages/leaving_pages.h), and QEMU is then parked by withholding its
+// permit. Only for a host of 0.3.0, or with a QEMU that the shim cannot follow, is the memory in the stream.
 #pragma once
 
 #include <optional>
@@ -12,6 +15,7 @@
 #include "qemu/dirty_estimate.h"
 #include "qemu/machine/machine.h"
 #include "qemu/name_check.h"
+#include "qemu/pages/leaving_pages.h"
 #include "qemu/pause_cost.h"
 #include "qemu/stream.h"
 
@@ -23,6 +27,8 @@ class Sender final : public handover::Sender {
 
   void watch(hypervisor::Poller& poller) const;
   void on_wake();
+  // For the agent to send pages from. Null unless the attempt's go apart from the stream.
+  const hypervisor::SharedLayout* guest_layout() const { return pages_ ? &pages_->layout() : nullptr; }
 
   bool busy() const override;
   std::vector<uint32_t> hung() const override;
@@ -33,7 +39,7 @@ class Sender final : public handover::Sender {
   // Cancelling a migration and saying `cont` took up to this long in a prototype.
   Duration time_to_resume() const override { return 7ms + time_to_start_queues(machine_.spec().qemu()); }
 
-  void open(uint64_t attempt, const vm::BeginPrecopy& begin) override { machine_.history().on_attempt(attempt, begin); }
+  void open(uint64_t attempt, const vm::BeginPrecopy& begin) override;
   void close() override;
   void start_streams() override;
   void query() override;
@@ -58,12 +64,19 @@ class Sender final : public handover::Sender {
   };
 
   bool may_receive() const { return mode_ == Mode::kPrecopy && machine_.running() && socket_; }
+  bool is_parked() const { return pages_ ? pages_->is_parked() : machine_.is_parked(); }
+  bool has_stream_ended() const;
+  void start_naming_pages();
+  void follow_pages();
+  void scan();
+  void on_scanned();
   void serve_read();
+  void serve_read_beside_pages(uint64_t limit);
   void answer_read();
   void count(std::function<void()> then = {});
   size_t receive(std::span<std::byte> into);
   void receive_unasked();
-  size_t take_saved(std::span<std::byte> into);
+  void fill_window(ByteQueue& from, uint64_t limit);
   void continue_switchover();
   Duration time_to_load() const;
   vm::DeviceStatus& report();
@@ -87,10 +100,23 @@ class Sender final : public handover::Sender {
   bool continued_ = false;
   // Stop-copy is taken as fast as it comes, since QEMU's monitor is blocked meanwhile, and the watchdog needs that.
   // It has each page twice at most.
-  std::vector<std::byte> saved_;
-  size_t saved_taken_ = 0;
+  ByteQueue saved_;
   MemoryDigest memory_digest_;
   vm::Devices statuses_;
+
+  bool destination_takes_pages_ = false;
+  // False once QEMU has written what the Splitter does not know.
+  bool can_name_pages_ = true;
+  std::optional<LeavingPages> pages_;
+  std::string pages_trouble_;
+  // When the scan that is under way began, and when the next is due.
+  std::optional<Time> scan_began_;
+  Time scan_at_ = kNever;
+  bool query_waits_ = false;
+  bool was_queried_ = false;
+  // QEMU has connected, or needs not. Until then it could not be cancelled cleanly.
+  bool has_begun_ = false;
+  bool owes_cancel_ = false;
 };
 
 }  // namespace baton::qemu

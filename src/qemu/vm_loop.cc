@@ -16,7 +16,7 @@ namespace {
 // After an attempt, the agent may go on sending from the window for a moment.
 constexpr Duration kKeepWindowFor = 1s;
 
-// The agent maps none of the guest's memory.
+// The guest's memory is a file apart.
 vm::Sharing only_a_window() {
   vm::Sharing sharing;
   sharing.add_window_sizes(hypervisor::window_size(hypervisor::machine_stream()).count());
@@ -199,8 +199,9 @@ bool VmLoop::await_agent() {
 void VmLoop::tell_agent(vm::Event event) {
   if (event.has_pong() && machine_) event.set_network_trouble(machine_->network_trouble());
   if (event.has_pong() && sender_) *event.mutable_halt() = machine_->halts().halt(now());
-  const bool shares = event.has_precopying() || event.has_receiving();
-  shares ? agent_.share(std::move(event), shared()) : agent_.tell(event);
+  if (event.has_precopying()) return agent_.share(std::move(event), shared(), sender_->guest_layout());
+  if (event.has_receiving()) return agent_.share(std::move(event), shared(), receiver_->guest_layout());
+  agent_.tell(event);
 }
 
 void VmLoop::make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised, bool incoming) {
@@ -239,7 +240,7 @@ std::string VmLoop::boot(const vm::Start& start, Bytes promised) {
 
 handover::Receiver& VmLoop::receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) {
   make_machine(receive.spec(), receive.epoch(), promised, /*incoming=*/true);
-  receiver_ = std::make_unique<Receiver>(*machine_, shared());
+  receiver_ = std::make_unique<Receiver>(*machine_, shared(), receive.takes_guest_pages());
   if (!devices_) return *receiver_;
   whole_receiver_ = std::make_unique<WholeReceiver>(*receiver_, devices_->receive(attempt), stream_number(shared()));
   return *whole_receiver_;

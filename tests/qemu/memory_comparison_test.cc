@@ -21,7 +21,7 @@ MemoryDigest digest_with_a_byte_set_at(const std::vector<off_t>& addresses) {
   EXPECT_EQ(::ftruncate(memory.get(), kMemory), 0);
   for (const off_t address : addresses) EXPECT_EQ(::pwrite(memory.get(), "x", 1, address), 1);
   MemoryDigest digest;
-  while (!digest.advance(memory)) EXPECT_TRUE(digest.under_way());
+  while (!digest.advance(memory.get(), kMemory)) EXPECT_TRUE(digest.under_way());
   return digest;
 }
 

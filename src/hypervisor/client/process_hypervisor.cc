@@ -103,7 +103,8 @@ std::shared_ptr<VmProcess> ProcessHypervisor::track(const VmName& vm) {
 void ProcessHypervisor::on_event(const VmName& vm, const vm::Event& event) {
   if (event.has_receiving()) {
     const std::shared_ptr<MappedState> state = processes_.at(vm)->shared_state();
-    reservations_.watch(vm, std::shared_ptr<const MemoryFile>(state, &state->layout().file()));
+    const MemoryFile& memory = state->guest() ? state->guest()->memory() : state->layout().file();
+    reservations_.watch(vm, std::shared_ptr<const MemoryFile>(state, &memory));
   }
   reservations_.on_event(vm, event);
   listener_->on_vm_event(vm, event);
@@ -116,6 +117,7 @@ void ProcessHypervisor::send(const VmName& vm, vm::Command command) {
     command.set_promised_bytes(reservations_.untouched(std::chrono::steady_clock::now()).count());
     reservations_.add(vm, command.has_start() ? command.start().spec() : command.receive().spec());
   }
+  if (command.has_receive()) command.mutable_receive()->set_takes_guest_pages(true);
   found->second->send(command);
 }
 

@@ -28,9 +28,14 @@ void Reservations::watch(const VmName& vm, std::weak_ptr<const MemoryFile> memor
 
 void Reservations::on_event(const VmName& vm, const vm::Event& event) {
   if (event.has_running() || event.has_found() || event.has_failed()) return remove(vm);
-  const auto found = event.has_loading() ? reservations_.find(vm) : reservations_.end();
+  const auto found = event.has_loading() || event.has_receiving() ? reservations_.find(vm) : reservations_.end();
   if (found == reservations_.end()) return;
   Reservation& reservation = found->second;
+  // However that memory comes, it then lands in a file.
+  if (event.sharing().guest_pages() > 0 && !reservation.devices.empty()) {
+    reservation.memory += std::exchange(reservation.devices.back().size, {});
+    reservation.devices_untouched -= reservation.memory;
+  }
   for (const vm::Loading::Device& report : event.loading().devices()) {
     if (report.device() >= reservation.devices.size()) continue;
     Device& device = reservation.devices[report.device()];

@@ -34,9 +34,10 @@ void drop_first_word(std::deque<Run>& words) {
 
 }  // namespace
 
-SharedDirtyLog::SharedDirtyLog(std::shared_ptr<const SharedLayout> layout)
+SharedDirtyLog::SharedDirtyLog(std::shared_ptr<const SharedLayout> layout, uint64_t first_page)
     : layout_(std::move(layout)),
-      populated_{layout_->populated().parts(), layout_->sharing().pages()},
+      first_page_(first_page),
+      populated_{layout_->is_real_guests() ? 0 : layout_->populated().parts(), layout_->sharing().pages()},
       round_(layout_->populated().words()),
       stride_(layout_->dirty().words() / kMostSampledWords + 1),
       sampled_((layout_->dirty().words() + stride_ - 1) / stride_) {
@@ -75,6 +76,11 @@ Bytes SharedDirtyLog::sample_writes() {
 // Since this round began.
 uint64_t SharedDirtyLog::written(size_t index) const {
   return layout_->dirty().word(index) | (index % stride_ == 0 ? sampled_[index / stride_] : 0);
+}
+
+void SharedDirtyLog::take_in_found() {
+  if (!layout_ || !layout_->is_real_guests()) return;
+  layout_->populated().drain([this](size_t index, uint64_t pages) { add(index, pages); });
 }
 
 void SharedDirtyLog::begin_round() {
@@ -160,8 +166,18 @@ uint64_t SharedDirtyLog::take_from_word(uint64_t most_pages, bool choosy, peer::
   run.count = std::min(run.count, most_pages);
   word &= ~mask_of(run);
   pages_left_ -= run.count;
-  append({index * kWordBits + run.first, run.count}, chunk);
+  append({first_page_ + index * kWordBits + run.first, run.count}, chunk);
   return run.count;
+}
+
+void JoinedDirtyLog::begin_round() {
+  own.begin_round();
+  guest.begin_round();
+}
+
+void JoinedDirtyLog::take(Bytes most, peer::Chunk& chunk) {
+  own.take(most, chunk);
+  if (chunk.bytes() == 0) guest.take(most, chunk);
 }
 
 }  // namespace baton::hypervisor

@@ -17,12 +17,13 @@ class SharedDirtyLog final : public DirtyLog {
  public:
   // A log with nothing in it.
   SharedDirtyLog() = default;
-  // Begins the first round. Throws std::system_error.
-  explicit SharedDirtyLog(std::shared_ptr<const SharedLayout> layout);
+  // Begins the first round. In chunks, the layout's pages are numbered from `first_page` on. Throws std::system_error.
+  explicit SharedDirtyLog(std::shared_ptr<const SharedLayout> layout, uint64_t first_page = 0);
 
   Bytes round_left() const override;
   Bytes dirtied() const override;
   Bytes sample_writes() override;
+  void take_in_found() override;
   void begin_round() override;
   void take(Bytes most, peer::Chunk& chunk) override;
 
@@ -45,6 +46,7 @@ class SharedDirtyLog final : public DirtyLog {
   uint64_t take_from_word(uint64_t most_pages, bool choosy, peer::Chunk& chunk);
 
   std::shared_ptr<const SharedLayout> layout_;
+  uint64_t first_page_ = 0;
   Sweep populated_;
   Sweep dirty_;
   ZeroedWords round_;
@@ -62,6 +64,20 @@ class SharedDirtyLog final : public DirtyLog {
   std::vector<uint64_t> sampled_;
   // What rounds have taken from those words since the last sample.
   uint64_t taken_unsampled_ = 0;
+};
+
+// The pages of a VM's own layout, and then those of a real guest's.
+struct JoinedDirtyLog final : DirtyLog {
+  Bytes round_left() const override { return own.round_left() + guest.round_left(); }
+  Bytes dirtied() const override { return own.dirtied() + guest.dirtied(); }
+  // QEMU names a guest's pages in bursts, which say nothing of when they were written.
+  Bytes sample_writes() override { return own.sample_writes(); }
+  void take_in_found() override { guest.take_in_found(); }
+  void begin_round() override;
+  void take(Bytes most, peer::Chunk& chunk) override;
+
+  SharedDirtyLog own;
+  SharedDirtyLog guest;
 };
 
 }  // namespace baton::hypervisor

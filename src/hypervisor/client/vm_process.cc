@@ -333,13 +333,21 @@ void VmProcess::share(const vm::Event& event) {
   const auto free_on_cleaner = [workers = workers_](MappedState* state) {
     asio::post(workers->cleaner, [doomed = std::unique_ptr<MappedState>(state)] {});
   };
-  state_ = {new MappedState(event.sharing(), channel_->take_descriptor()), free_on_cleaner};
+  Descriptor file = channel_->take_descriptor();
+  MappedState::GuestFiles guest;
+  if (event.sharing().guest_pages() > 0) guest = {channel_->take_descriptor(), channel_->take_descriptor()};
+  state_ = {new MappedState(event.sharing(), std::move(file), std::move(guest)), free_on_cleaner};
   shared_attempt_ = event.attempt();
-  if (event.has_precopying()) dirty_log_ = SharedDirtyLog({state_, &state_->layout()});
+  if (!event.has_precopying()) return;
+  dirty_log_.own = SharedDirtyLog({state_, &state_->layout()});
+  if (state_->guest()) dirty_log_.guest = SharedDirtyLog({state_, state_->guest()}, event.sharing().pages());
 }
 
 void VmProcess::unshare() {
-  if (state_) asio::post(workers_->cleaner, [doomed = dirty_log_.release_memory()] {});
+  if (state_) {
+    asio::post(workers_->cleaner,
+               [own = dirty_log_.own.release_memory(), guest = dirty_log_.guest.release_memory()] {});
+  }
   dirty_log_ = {};
   state_.reset();
 }

@@ -100,7 +100,7 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
 
   uint64_t shared_attempt_ = 0;
   std::shared_ptr<MappedState> state_;
-  SharedDirtyLog dirty_log_;
+  JoinedDirtyLog dirty_log_;
 };
 
 }  // namespace baton::hypervisor

@@ -26,9 +26,14 @@ void AgentLink::tell(const vm::Event& event, Descriptor attached) {
   if (channel_) channel_->queue(event, std::move(attached));
 }
 
-void AgentLink::share(vm::Event event, const SharedLayout& shared) {
+void AgentLink::share(vm::Event event, const SharedLayout& shared, const SharedLayout* guest) {
+  const auto copy_of = [](const MemoryFile& file) { return Descriptor{::fcntl(file.fd(), F_DUPFD_CLOEXEC, 0)}; };
   *event.mutable_sharing() = shared.sharing();
-  tell(event, Descriptor{::fcntl(shared.file().fd(), F_DUPFD_CLOEXEC, 0)});
+  if (!guest || !channel_) return tell(event, copy_of(shared.file()));
+  event.mutable_sharing()->set_guest_pages(guest->sharing().pages());
+  channel_->attach(copy_of(shared.file()));
+  channel_->attach(copy_of(guest->file()));
+  tell(event, copy_of(guest->memory()));
 }
 
 void AgentLink::flush() {

@@ -22,8 +22,8 @@ class AgentLink {
 
   // An event is lost if there is no agent to tell.
   void tell(const vm::Event& event, Descriptor attached = {});
-  // The same, with a copy of the descriptor of the shared memory.
-  void share(vm::Event event, const SharedLayout& shared);
+  // The same, with a copy of the descriptor of the shared memory, and of a real guest's two if there is a `guest`.
+  void share(vm::Event event, const SharedLayout& shared, const SharedLayout* guest = nullptr);
   void flush();
 
   void watch(Poller& poller) const;

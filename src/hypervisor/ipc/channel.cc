@@ -52,7 +52,11 @@ void Channel::queue(const google::protobuf::MessageLite& message, Descriptor att
   const auto length = static_cast<Length>(message.ByteSizeLong());
   outgoing_.append(reinterpret_cast<const char*>(&length), sizeof length);
   message.AppendToString(&outgoing_);
-  if (attached) outgoing_descriptors_.push_back(std::move(attached));
+  attach(std::move(attached));
+}
+
+void Channel::attach(Descriptor descriptor) {
+  if (descriptor) outgoing_descriptors_.push_back(std::move(descriptor));
 }
 
 void Channel::flush() {

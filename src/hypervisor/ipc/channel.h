@@ -26,6 +26,8 @@ class Channel {
 
   // Any descriptor arrives no later than its message.
   void queue(const google::protobuf::MessageLite& message, Descriptor attached = {});
+  // One more, for the next message that is queued. That must have as many bytes as descriptors.
+  void attach(Descriptor descriptor);
   void flush();
 
   // Reads once. Returns whether anything came.

@@ -28,19 +28,10 @@ constexpr uint64_t round_up(uint64_t value, uint64_t multiple) {
   return (value + multiple - 1) / multiple * multiple;
 }
 
-// Collapsing pages that are in use copies each, and interrupts every processor that may have it mapped. That is slower
-// than landing them, so a destination whose allocation once fell behind would never catch up.
-bool is_in_use(std::byte* unit, uint64_t length) {
-  constexpr int kFewPages = 64;
-  std::array<unsigned char, MemoryFile::kUnit.count() / kSmallPage> pages{};
-  ::mincore(unit, length, pages.data());
-  return std::ranges::count_if(pages, [](unsigned char page) { return (page & 1) != 0; }) > kFewPages;
-}
-
 }  // namespace
 
-MemoryFile::MemoryFile(const char* name, Bytes size)
-    : file_(::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING)), size_(size) {
+MemoryFile::MemoryFile(const char* name, Bytes size, Bytes unit)
+    : file_(::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING)), size_(size), unit_(unit) {
   // The seals keep one process from making another's mapping fault.
   if (!file_ || ::ftruncate(fd(), static_cast<off_t>(file_size())) != 0 ||
       ::fcntl(fd(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
@@ -49,7 +40,7 @@ MemoryFile::MemoryFile(const char* name, Bytes size)
   map();
 }
 
-MemoryFile::MemoryFile(Descriptor file, Bytes size) : file_(std::move(file)), size_(size) {
+MemoryFile::MemoryFile(Descriptor file, Bytes size, Bytes unit) : file_(std::move(file)), size_(size), unit_(unit) {
   struct stat status {};
   if (::fstat(fd(), &status) != 0) throw_system_error("no memory file was handed over");
   if (static_cast<uint64_t>(status.st_size) != file_size()) {
@@ -69,11 +60,11 @@ Bytes MemoryFile::allocated() const {
 
 // An agent maps the files of VMs that an earlier version started, so these two must give what they always have.
 uint64_t MemoryFile::claims_offset() const {
-  return size_ < 256_MiB ? size_.count() : round_up(size_.count(), kUnit.count());
+  return size_ < 256_MiB ? size_.count() : round_up(size_.count(), unit_.count());
 }
 
 uint64_t MemoryFile::file_size() const {
-  const uint64_t units = round_up(size_.count(), kUnit.count()) / kUnit.count();
+  const uint64_t units = round_up(size_.count(), unit_.count()) / unit_.count();
   return round_up(claims_offset() + std::max<uint64_t>(units, 1), kSmallPage);
 }
 
@@ -115,20 +106,23 @@ void MemoryFile::allocate_pages(uint64_t offset, uint64_t length) const {
 void MemoryFile::allocate(uint64_t offset, uint64_t length) const {
   constexpr int kMostWaits = 300;
   if (!large()) return allocate_pages(offset, length);
-  for (uint64_t unit = offset / kUnit.count(); unit * kUnit.count() < offset + length; ++unit) {
+  for (uint64_t unit = offset / unit_.count(); unit * unit_.count() < offset + length; ++unit) {
     // Writing to a unit while another thread collapses it would spoil the huge pages, but do no other harm.
     for (int waits = 0; waits < kMostWaits && !try_allocate_unit(unit); ++waits) std::this_thread::sleep_for(50us);
   }
 }
 
 bool MemoryFile::try_allocate_unit(uint64_t unit) const {
-  BATON_CHECK(large() && kUnit * unit < size_);
+  BATON_CHECK(large() && unit_ * unit < size_);
   std::atomic_ref claim(reinterpret_cast<Claim*>(base_ + claims_offset())[unit]);
   Claim seen = claim.load();
   if (seen != Claim::kFree || !claim.compare_exchange_strong(seen, Claim::kTaken)) return seen == Claim::kReady;
-  const uint64_t offset = unit * kUnit.count();
-  const uint64_t length = std::min(kUnit.count(), claims_offset() - offset);
-  if (!is_in_use(base_ + offset, length)) {
+  const uint64_t offset = unit * unit_.count();
+  const uint64_t length = std::min(unit_.count(), claims_offset() - offset);
+  // Collapsing pages that are in use copies each, and interrupts every processor that may have it mapped. That is
+  // slower than landing them, so a destination whose allocation once fell behind would never catch up.
+  constexpr uint64_t kFewPages = 64;
+  if (resident_pages(offset, length) <= kFewPages) {
     allocate_huge_pages(offset, length);
     allocate_pages(offset + length - length % kHuge, length % kHuge);
   }
@@ -145,7 +139,18 @@ void MemoryFile::allocate_huge_pages(uint64_t offset, uint64_t length) const {
   if (begin >= end) return;
   // An empty range cannot be collapsed.
   for (uint64_t at = begin; at < end; at += kHuge) ::madvise(base_ + at, kSmallPage, MADV_POPULATE_WRITE);
-  if (::madvise(base_ + begin, end - begin, kCollapse) != 0) ::madvise(base_ + begin, end - begin, MADV_POPULATE_WRITE);
+  if (!collapse(begin, end - begin)) ::madvise(base_ + begin, end - begin, MADV_POPULATE_WRITE);
+}
+
+bool MemoryFile::collapse(uint64_t offset, uint64_t length) const {
+  return ::madvise(base_ + offset, length, kCollapse) == 0;
+}
+
+uint64_t MemoryFile::resident_pages(uint64_t offset, uint64_t length) const {
+  BATON_CHECK(length <= kUnit.count());
+  std::array<unsigned char, kUnit.count() / kSmallPage> pages{};
+  ::mincore(base_ + offset, length, pages.data());
+  return std::ranges::count_if(pages, [](unsigned char page) { return (page & 1) != 0; });
 }
 
 void MemoryFile::release(uint64_t offset, uint64_t length) const {

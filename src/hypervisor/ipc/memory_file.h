@@ -16,9 +16,9 @@ class MemoryFile {
   static constexpr Bytes kUnit = 8_MiB;
   static constexpr Bytes kHugePage = 2_MiB;
 
-  // Both throw std::system_error.
-  MemoryFile(const char* name, Bytes size);
-  MemoryFile(Descriptor file, Bytes size);
+  // Both throw std::system_error. A file that is filled sparsely has smaller units, of whole huge pages.
+  MemoryFile(const char* name, Bytes size, Bytes unit = kUnit);
+  MemoryFile(Descriptor file, Bytes size, Bytes unit = kUnit);
   MemoryFile(const MemoryFile&) = delete;
   MemoryFile& operator=(const MemoryFile&) = delete;
   ~MemoryFile();
@@ -40,6 +40,10 @@ class MemoryFile {
   bool try_allocate_unit(uint64_t unit) const;
   // Allocates the huge pages that lie wholly within a range, in a file of any size. It may wait for other processors.
   void allocate_huge_pages(uint64_t offset, uint64_t length) const;
+  // Turns the pages of a range into huge ones, keeping what they hold. False, with errno, if the kernel would not.
+  bool collapse(uint64_t offset, uint64_t length) const;
+  // How many small pages of a range, of one unit at most, are in memory.
+  uint64_t resident_pages(uint64_t offset, uint64_t length) const;
   // Returns a range of whole pages to the system. It reads as zeros again.
   void release(uint64_t offset, uint64_t length) const;
   // Copies a range out, without allocating the parts that were never touched.
@@ -52,6 +56,7 @@ class MemoryFile {
 
   Descriptor file_;
   Bytes size_;
+  Bytes unit_;
   std::byte* base_ = nullptr;
 };
 

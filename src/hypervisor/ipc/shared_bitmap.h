@@ -44,6 +44,16 @@ void for_each_word(Run run, Visit visit) {
   }
 }
 
+// Calls visit(run) for each run of set bits in the word at that index.
+template <typename Visit>
+void for_each_run(size_t index, uint64_t word, Visit visit) {
+  while (word != 0) {
+    const Run run = lowest_run(word);
+    word &= ~mask_of(run);
+    visit(Run{index * kWordBits + run.first, run.count});
+  }
+}
+
 // Whoever sees a bit set also sees what was written before it was set.
 //
 // Two levels of summary follow the bits, each with a bit for every word below it that may not be 0. So finding the set

@@ -161,6 +161,7 @@ void Destination::on_vm_event(const vm::Event& event, Actions& actions) {
   if (stage_ == Stage::kDropped) return;
   silent_looks_ = 0;
   if (event.has_receiving() && stage_ == Stage::kLaunching) stage_ = Stage::kReady;
+  if (event.has_receiving()) takes_guest_pages_ = event.sharing().guest_pages() > 0;
   if (event.has_loading()) on_loading(event.loading(), actions);
   if (event.has_caught_up() && catching_up_ > 0) --catching_up_;
   if (event.has_verified()) on_verified(event.verified(), actions);
@@ -350,6 +351,7 @@ Time Destination::advance(Time now, Actions& actions) {
     actions.add(action::Admit{});
     accept_->set_resumable(resumable_);
     accept_->set_claims_first(claims_first_);
+    accept_->set_takes_guest_pages(takes_guest_pages_);
     *actions.to_peer(attempt_).mutable_accept() = *accept_;
     actions.add(action::Entered{v1::PHASE_PRECOPY});
   }

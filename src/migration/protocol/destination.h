@@ -156,6 +156,7 @@ class Destination {
   bool is_real_guest_;
   bool source_writes_claims_ = false;
   bool claims_first_ = false;
+  bool takes_guest_pages_ = false;
   bool asked_for_a_turn_ = false;
   Duration claim_time_{};
   Stage stage_ = Stage::kLaunching;

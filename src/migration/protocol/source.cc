@@ -178,6 +178,7 @@ void Source::on_accept(const peer::Accept& accept, Actions& actions) {
   vm::BeginPrecopy& begin = *actions.to_vm(attempt_).mutable_begin_precopy();
   begin.set_migration(migration_);
   begin.set_destination(destination_.value);
+  begin.set_takes_guest_pages(accept.takes_guest_pages());
   begin.set_protocol(readiness_->dialect() == Dialect::kLegacy ? "legacy" : "reusable");
 }
 

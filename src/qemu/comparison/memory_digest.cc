@@ -2,6 +2,7 @@
 #include "qemu/comparison/memory_digest.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -21,12 +22,12 @@ constexpr size_t kMostPagesNamed = 8;
 
 }  // namespace
 
-std::optional<uint64_t> MemoryDigest::advance(const Descriptor& memory) {
+std::optional<uint64_t> MemoryDigest::advance(int memory, uint64_t size) {
   constexpr int kReadsInAStep = 16;
   static std::array<std::byte, 256 << 10> bytes;
-  for (int reads = 0; memory && !done_; ++reads) {
+  for (int reads = 0; memory >= 0 && !done_; ++reads) {
     if (reads == kReadsInAStep) return std::nullopt;
-    const ssize_t length = ::pread(memory.get(), bytes.data(), bytes.size(), offset_);
+    const ssize_t length = ::pread(memory, bytes.data(), std::min(bytes.size(), size - offset_), offset_);
     if (length < 0) throw_system_error("cannot read the guest's memory");
     digest_ = XXH3_64bits_withSeed(bytes.data(), length, digest_);
     add_to_summary(std::span(bytes).first(length));

@@ -6,20 +6,21 @@
 // a group differs, the second sum is off by that page's number times as much as the first.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
 
-#include "base/descriptor.h"
 #include "baton/vm.pb.h"
 
 namespace baton::qemu {
 
 class MemoryDigest {
  public:
-  // Hashes some more, and returns the digest once it has all. That is 0 if there is no file.
-  std::optional<uint64_t> advance(const Descriptor& memory);
+  // Hashes some more, and returns the digest once it has all. That is 0 if the descriptor is -1.
+  std::optional<uint64_t> advance(int memory, uint64_t size);
   bool under_way() const { return offset_ > 0 && !done_; }
 
   // These two need advance() to have returned the digest.

@@ -9,12 +9,15 @@
 namespace baton::qemu {
 namespace {
 
-void add_memory(CommandLine& command, uint64_t bytes, int file) {
-  command.add("-m", fmt::format("{}B", bytes));
-  if (file < 0) return;
-  command.add("-object", fmt::format("memory-backend-file,id=ram,size={},mem-path=/proc/self/fd/{},share=on", bytes,
-                                     command.pass(file)));
-  command.add("-machine", "memory-backend=ram");
+void add_memory(CommandLine& command, const v1::VmSpec& spec, int file) {
+  const char* name = memory_block_of(spec.qemu());
+  command.add("-m", fmt::format("{}B", spec.memory_bytes()));
+  command.add("-object", fmt::format("memory-backend-file,id={},size={},mem-path=/proc/self/fd/{},share=on{}", name,
+                                     spec.memory_bytes(), command.pass(file),
+                                     spec.qemu().compare_memory() ? "" : ",x-use-canonical-path-for-ramblock-id=off"));
+  command.add("-machine", fmt::format("memory-backend={}", name));
+  // Machine types up to 8.0 would otherwise synchronize the channels in another way than the Splitter follows.
+  command.add("-global", "migration.multifd-flush-after-each-section=off");
 }
 
 void add_disk(CommandLine& command, const Disks::Disk& disk, int boot_index) {
@@ -49,6 +52,10 @@ void add_signs_of_failure(CommandLine& command, const v1::QemuSettings& settings
 
 }  // namespace
 
+const char* memory_block_of(const v1::QemuSettings& settings) {
+  return settings.compare_memory() ? "ram" : "pc.ram";
+}
+
 CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments,
                          const Attachments& attachments, bool incoming) {
   const v1::QemuSettings& settings = spec.qemu();
@@ -57,7 +64,7 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
   command.add("-machine", machine_type_of(settings));
   command.add("-cpu", cpu_model_of(settings) + ",enforce");
   command.add("-smp", std::to_string(vcpus_of(settings)));
-  add_memory(command, spec.memory_bytes(), attachments.memory);
+  add_memory(command, spec, attachments.memory);
   // A guest that suspended itself could not be told from one that is paused.
   command.add("-global", "ICH9-LPC.disable_s3=1");
   command.add("-chardev", "socket,id=console,fd=" + command.pass(attachments.console));

@@ -18,11 +18,13 @@ struct Attachments {
   int device_port = -1;
   // One for each of the spec's NICs.
   std::vector<int> taps;
-  // Only with compare_memory.
   int memory = -1;
   std::span<const ImageFile> images;
   std::span<const Disks::Disk> disks;
 };
+
+// QEMU's name for the guest's memory. A stream from 0.3.0 loads only into a block of the name that it had there.
+const char* memory_block_of(const v1::QemuSettings& settings);
 
 // The spec must have passed problem_with().
 CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments,

@@ -1,16 +1,16 @@
 // Sets QEMU up to be held in precopy, and follows its events.
 #include "qemu/machine/machine.h"
 
-#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <fstream>
 
 #include "base/log.h"
 #include "base/scheduling.h"
-#include "base/system_error.h"
 #include "hypervisor/backends.h"
 #include "hypervisor/handover/failure.h"
+#include "hypervisor/ipc/shared_layout.h"
+#include "hypervisor/shape.h"
 #include "qemu/machine/command_line.h"
 
 namespace baton::qemu {
@@ -26,6 +26,8 @@ constexpr Duration kPressAgainAfter = 3s;
 // An emulator translates all of an arriving guest's code afresh. Its clients should not wait behind the code by which
 // it announces itself too (journal/against-virsh.md).
 constexpr Duration kEmulatorWarmsUpIn = 150ms;
+// QEMU hands each 128 pages to a channel's thread, and with only one it would wait for that to wake each time.
+constexpr int kChannels = 4;
 
 nlohmann::json capabilities() {
   nlohmann::json list;
@@ -65,15 +67,6 @@ std::vector<Nic> nics_for(const VmName& vm, const v1::QemuSettings& settings) {
   return nics;
 }
 
-Descriptor memory_for(const v1::VmSpec& spec) {
-  if (!spec.qemu().compare_memory()) return {};
-  Descriptor file{::memfd_create("guest-memory", MFD_CLOEXEC)};
-  if (!file || ::ftruncate(file.get(), static_cast<off_t>(spec.memory_bytes())) != 0) {
-    throw_system_error("cannot make a file for the guest's memory");
-  }
-  return file;
-}
-
 }  // namespace
 
 void check_spec(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments) {
@@ -90,7 +83,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
       history_(arguments, epoch),
       console_(arguments.run_dir / arguments.vm.value),
       nics_(nics_for(arguments.vm, spec_.qemu())),
-      memory_(memory_for(spec_)),
+      memory_(hypervisor::guest_memory(hypervisor::page_count(spec_))),
       images_(arguments.image_dir, arguments.vm, spec_.qemu(), incoming),
       disks_(*images_.files()),
       process_(command_line(device_port, incoming)),
@@ -114,11 +107,13 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
 }
 
 CommandLine Machine::command_line(int device_port, bool incoming) const {
-  Attachments attachments{.console = console_.far_end(), .device_port = device_port, .memory = memory_.get()};
+  Attachments attachments{.console = console_.far_end(), .device_port = device_port, .memory = memory_->fd()};
   attachments.images = *images_.files();
   attachments.disks = disks_.all();
   for (const Nic& nic : nics_) attachments.taps.push_back(nic.tap());
-  return qemu::command_line(spec_, arguments_, attachments, incoming);
+  CommandLine command = qemu::command_line(spec_, arguments_, attachments, incoming);
+  shim_.add_to(command, memory_->fd(), memory_block_of(spec_.qemu()));
+  return command;
 }
 
 void Machine::watch(hypervisor::Poller& poller) const {
@@ -220,6 +215,7 @@ void Machine::start(const std::string& from) {
   }
   if (from == "migration") set_links(/*up=*/true);
   run(from);
+  huge_pages_.start();
   if (nics_.empty()) return;
   if (arguments_.features.contains(kKvm)) return have_guest_announce();
   guest_announces_at_ = Time::clock::now() + kEmulatorWarmsUpIn;
@@ -291,19 +287,43 @@ void Machine::press_power_button() {
   press_power_button_at_ = Time::clock::now() + kPressAgainAfter;
 }
 
-void Machine::migrate(const std::string& command, const Descriptor& socket) {
+void Machine::prepare_migration(bool names_pages) {
   migration_ = "none";
   passes_ = 0;
   pass_began_ = Time::clock::now();
-  // A refusal must end only the attempt.
-  const auto on_error = [this](const std::string& why) {
-    log::warning("qemu_will_not_migrate", {{"vm", arguments_.vm.value}, {"detail", why}});
-    migration_ = "failed";
-    monitor_.post({.name = "closefd", .arguments = {{"fdname", "stream"}}, .on_error = [](const std::string&) {}});
-  };
+  const auto on_error = std::bind_front(&Machine::on_migration_refused, this);
+  const nlohmann::json multifd{{"capability", "multifd"}, {"state", names_pages}};
+  monitor_.post({.name = "migrate-set-capabilities",
+                 .arguments = {{"capabilities", nlohmann::json::array({multifd})}},
+                 .on_error = on_error});
+  // To look for zeros QEMU would read each page, and so allocate it.
+  monitor_.post(
+      {.name = "migrate-set-parameters",
+       .arguments = {{"multifd-channels", kChannels}, {"zero-page-detection", names_pages ? "none" : "legacy"}},
+       .on_error = on_error});
+}
+
+// A refusal must end only the attempt.
+void Machine::on_migration_refused(const std::string& why) {
+  log::warning("qemu_will_not_migrate", {{"vm", arguments_.vm.value}, {"detail", why}});
+  migration_ = "failed";
+  monitor_.post({.name = "closefd", .arguments = {{"fdname", "stream"}}, .on_error = [](const std::string&) {}});
+}
+
+void Machine::migrate(const std::string& command, const Descriptor& socket) {
+  prepare_migration(/*names_pages=*/false);
+  const auto on_error = std::bind_front(&Machine::on_migration_refused, this);
   monitor_.post(
       {.name = "getfd", .arguments = {{"fdname", "stream"}}, .on_error = on_error, .descriptor = socket.get()});
   monitor_.post({.name = command, .arguments = {{"uri", "fd:stream"}}, .on_error = on_error});
+}
+
+// Multifd takes no descriptor. The address leads nowhere: the shim answers in its place.
+void Machine::migrate_naming_pages() {
+  prepare_migration(/*names_pages=*/true);
+  monitor_.post({.name = "migrate",
+                 .arguments = {{"uri", "unix:/dev/null/baton"}},
+                 .on_error = std::bind_front(&Machine::on_migration_refused, this)});
 }
 
 void Machine::continue_migration() {

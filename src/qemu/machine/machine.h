@@ -14,8 +14,10 @@
 #include "qemu/machine/monitor.h"
 #include "qemu/machine/run_history.h"
 #include "qemu/network/nic.h"
+#include "qemu/pages/huge_pages.h"
 #include "qemu/process/launch.h"
 #include "qemu/process/throttle.h"
+#include "qemu/shim/shim_link.h"
 
 namespace baton::qemu {
 
@@ -36,8 +38,10 @@ class Machine {
 
   const v1::VmSpec& spec() const { return spec_; }
   const char* accelerator() const { return arguments_.features.contains(kKvm) ? kKvm : kEmulation; }
-  // The file of the guest's memory. Only with compare_memory.
-  const Descriptor& memory() const { return memory_; }
+  const std::shared_ptr<const hypervisor::MemoryFile>& memory() const { return memory_; }
+  // Its descriptor with compare_memory, and otherwise -1.
+  int memory_to_compare() const { return spec_.qemu().compare_memory() ? memory_->fd() : -1; }
+  ShimLink& shim() { return shim_; }
   const Images& images() const { return images_; }
   const Disks& disks() const { return disks_; }
   const SyncRelay& syncs() const { return syncs_; }
@@ -76,6 +80,8 @@ class Machine {
 
   // `command` is migrate or migrate-incoming, and QEMU gets a copy of the socket for it.
   void migrate(const std::string& command, const Descriptor& socket);
+  // Begins a migration in which QEMU only names the pages of the guest's memory, on the sockets that shim() offers.
+  void migrate_naming_pages();
   bool is_stopping() const { return stopping_; }
   // Lets a migration that is at pre-switchover deactivate the disks and go on.
   void continue_migration();
@@ -95,6 +101,8 @@ class Machine {
  private:
   CommandLine command_line(int device_port, bool incoming) const;
   Time hangs_at() const;
+  void prepare_migration(bool names_pages);
+  void on_migration_refused(const std::string& why);
   void run(const std::string& from);
   void on_event(const std::string& name, const nlohmann::json& data);
   bool may_wait_for_nics() const;
@@ -114,7 +122,9 @@ class Machine {
   Console console_;
   std::vector<Nic> nics_;
   Arrival arrival_;
-  Descriptor memory_;
+  std::shared_ptr<const hypervisor::MemoryFile> memory_;
+  HugePages huge_pages_{*memory_};
+  ShimLink shim_;
   Images images_;
   Disks disks_;
   Process process_;

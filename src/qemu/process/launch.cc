@@ -40,8 +40,24 @@ std::filesystem::path find_qemu() {
   throw std::runtime_error(advice_to_install());
 }
 
+std::vector<std::string> environment_with(const std::map<std::string, std::string>& changes) {
+  std::vector<std::string> variables;
+  for (char** variable = environ; *variable; ++variable) {
+    if (!changes.contains({*variable, std::strcspn(*variable, "=")})) variables.emplace_back(*variable);
+  }
+  for (const auto& [name, value] : changes) variables.push_back(fmt::format("{}={}", name, value));
+  return variables;
+}
+
+std::vector<char*> null_terminated(std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1);
+  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+  return pointers;
+}
+
 [[noreturn]] void become_qemu(pid_t parent, const char* program, const std::vector<char*>& argv,
-                              const std::vector<int>& inherited, int errors, int handover, Confinement& confinement) {
+                              const std::vector<char*>& envp, const std::vector<int>& inherited, int errors,
+                              int handover, Confinement& confinement) {
   // A guest must never run without its watchdog.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
   // If the agent exits while any process of the VM is stopped, the kernel sends them all SIGHUP. To ignore it would not
@@ -58,7 +74,7 @@ std::filesystem::path find_qemu() {
     ::send(errors, kWhy.data(), kWhy.size(), MSG_NOSIGNAL);
     ::_exit(1);
   }
-  ::execv(program, argv.data());
+  ::execve(program, argv.data(), envp.data());
   ::_exit(kCannotExecute);
 }
 
@@ -79,8 +95,9 @@ Process::Process(CommandLine command) : names_(command.names) {
   std::tie(errors_, their_errors) = hypervisor::socket_pair();
   command.add("-chardev", "socket,id=qmp,fd=" + command.pass(their_monitor.get()));
   command.add("-mon", "qmp,mode=control");
-  std::vector<char*> argv(command.words.size() + 1);
-  std::ranges::transform(command.words, argv.begin(), [](std::string& word) { return word.data(); });
+  const std::vector<char*> argv = null_terminated(command.words);
+  std::vector<std::string> environment = environment_with(command.environment);
+  const std::vector<char*> envp = null_terminated(environment);
 
   const std::filesystem::path program = find_qemu();
   Confinement confinement(program, command.files);
@@ -89,7 +106,7 @@ Process::Process(CommandLine command) : names_(command.names) {
   pid_ = ::fork();
   if (pid_ < 0) throw_system_error("cannot start QEMU");
   if (pid_ == 0) {
-    become_qemu(parent, program.c_str(), argv, command.descriptors, their_errors.get(), their_handover.get(),
+    become_qemu(parent, program.c_str(), argv, envp, command.descriptors, their_errors.get(), their_handover.get(),
                 confinement);
   }
   their_handover = {};

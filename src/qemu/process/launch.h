@@ -18,6 +18,8 @@ struct CommandLine {
   std::vector<Confinement::File> files;
   // By a path among the words: what people know that file as.
   std::map<std::string, std::string> names;
+  // What QEMU's environment has in place of this process's, or besides.
+  std::map<std::string, std::string> environment;
 
   void add(std::string flag, std::string value) { words.insert(words.end(), {std::move(flag), std::move(value)}); }
   // Has QEMU inherit it, and returns its number.

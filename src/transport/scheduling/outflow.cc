@@ -25,6 +25,7 @@ void Outflow::on_demand(const migration::Demand& demand) {
 
 void Outflow::on_devices(const vm::Devices& devices) {
   for (const vm::DeviceStatus& status : devices.devices()) on_status(status);
+  memory_.take_in_found();
   refresh();
 }
 
@@ -79,7 +80,7 @@ void Outflow::count_as_landed(const peer::Chunk& chunk) {
   in_flight_ -= Bytes{chunk.bytes()};
   if (chunk.has_device()) {
     streams_[chunk.device()].landed += chunk.bytes();
-  } else if (--memory_in_flight_ == 0 && round_ < demand_.round) {
+  } else if (--memory_in_flight_ == 0 && (round_ < demand_.round || demand_.to_the_end)) {
     refresh();
   }
 }
@@ -127,6 +128,9 @@ void Outflow::refresh() {
       stream.round_end.reset();
     }
   }
+  // A real guest's last pages are named only once stop-copy has begun.
+  if (demand_.to_the_end && memory_in_flight_ == 0 && memory_.round_left().none() && !memory_.dirtied().none())
+    memory_.begin_round();
   longest_stream_left_ = {};
   for (const Stream& stream : streams_)
     longest_stream_left_ = std::max(longest_stream_left_, stream.unread + Bytes{stream.read - stream.sent});

@@ -1,0 +1,87 @@
+// Gives QEMU its permits, and turns names into the bitmaps that the agent sends from.
+#include "qemu/pages/leaving_pages.h"
+
+#include <sys/socket.h>
+
+#include "hypervisor/shape.h"
+
+namespace baton::qemu {
+namespace {
+
+using hypervisor::kPage;
+using hypervisor::Run;
+
+// QEMU does not read its logs again in a migration's first 100 ms, and would spin if it had permits at once.
+constexpr int kSyncsBeforeAPass = 2;
+constexpr Duration kWaitForAPass = 2ms;
+
+}  // namespace
+
+LeavingPages::LeavingPages(std::shared_ptr<const hypervisor::MemoryFile> memory, std::string block, Descriptor permits)
+    : layout_(std::move(memory)),
+      splitter_(std::move(block), layout_.sharing().pages(),
+                [this](Run run) { unhashed_pages_ += layout_.landed().set(run); }),
+      permits_(std::move(permits)),
+      marked_(layout_.dirty().words()),
+      hashes_(layout_, std::bind_front(&LeavingPages::mark, this)) {}
+
+void LeavingPages::watch(hypervisor::Poller& poller) const {
+  hashes_.watch(poller);
+  if (permit_at_ != Time{}) poller.wake_by(permit_at_);
+}
+
+void LeavingPages::on_wake(uint64_t passes, bool may_go_on) {
+  if (std::exchange(syncs_seen_, splitter_.syncs()) != splitter_.syncs() && scan_) on_sync(passes);
+  if (Time::clock::now() >= permit_at_) permit_at_ = {};
+  if (scan_ && may_go_on && is_parked() && permit_at_ == Time{}) {
+    ++permits_given_;
+    ::send(permits_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+  }
+  hashed_ = hashes_.advance();
+  if (!is_scanning()) is_first_scan_ = false;
+}
+
+void LeavingPages::on_sync(uint64_t passes) {
+  if (is_first_scan_) {
+    // The first sync is part of QEMU's setup.
+    if (splitter_.syncs() < 2) return;
+    if (splitter_.pages_named() < layout_.sharing().pages()) throw GarbledFrame("the first pass has left pages out");
+    return scan_.reset();
+  }
+  if (passes > scan_->passes_before) {
+    if (++scan_->syncs == 2) scan_.reset();
+  } else if (++scan_->idle_syncs >= kSyncsBeforeAPass) {
+    permit_at_ = Time::clock::now() + kWaitForAPass;
+  }
+}
+
+void LeavingPages::scan(uint64_t passes) {
+  if (!is_first_scan_) scan_ = Scan{.passes_before = passes};
+}
+
+void LeavingPages::begin_stop_copy() {
+  splitter_.begin_stop_copy();
+  scan_.reset();
+  permits_ = {};
+}
+
+void LeavingPages::mark(size_t index, uint64_t pages, uint64_t nonzero) {
+  const uint64_t wanted = nonzero | (pages & marked_[index]);
+  const uint64_t found = is_first_scan_ ? wanted & ~marked_[index] : 0;
+  marked_[index] |= wanted;
+  hypervisor::for_each_run(index, found, [this](Run run) { layout_.populated().set(run); });
+  hypervisor::for_each_run(index, wanted & ~found, [this](Run run) {
+    layout_.dirty_count() += static_cast<int64_t>(layout_.dirty().set(run));
+  });
+  unhashed_pages_ -= std::popcount(pages);
+}
+
+Bytes LeavingPages::named() const {
+  return kPage * splitter_.pages_named();
+}
+
+Bytes LeavingPages::unmarked() const {
+  return layout_.memory().size() - named() + kPage * unhashed_pages_.load();
+}
+
+}  // namespace baton::qemu

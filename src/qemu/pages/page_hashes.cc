@@ -1,0 +1,131 @@
+// Pages are read from the file. Through a mapping, one that was never touched would be allocated. Nor does it skip what
+// SEEK_DATA or mincore() calls a hole: they say that of a page which the kernel is moving or collapsing, too.
+#include "qemu/pages/page_hashes.h"
+
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <xxh_x86dispatch.h>
+
+#include <cstring>
+
+#include "base/scheduling.h"
+#include "hypervisor/shape.h"
+
+namespace baton::qemu {
+namespace {
+
+using hypervisor::kWordBits;
+
+constexpr uint64_t kPage = hypervisor::kPage.count();
+// About a millisecond's work. Less is done on the caller's thread, which alone has priority in a pause.
+constexpr uint64_t kPagesWorthAThread = (4_MiB).count() / kPage;
+// Each reads and hashes about 5 GB/s, so these stay ahead of the fastest link.
+constexpr size_t kMostThreads = 6;
+// Those of 4 GiB. Gathering many more would keep the watchdog from its turn.
+constexpr size_t kWordsInABatch = 16384;
+
+size_t usable_cores() {
+  cpu_set_t cores;
+  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : kMostThreads;
+}
+
+uint64_t hash_of(uint64_t page, const std::byte* bytes) {
+  if (bytes[0] == std::byte{0} && std::memcmp(bytes, bytes + 1, kPage - 1) == 0) return 0;
+  const uint64_t content = XXH3_64bits(bytes, kPage);
+  return std::max<uint64_t>(XXH3_64bits_withSeed(&content, sizeof content, page), 1);
+}
+
+}  // namespace
+
+PageHashes::PageHashes(const hypervisor::SharedLayout& layout, OnHashed on_hashed)
+    : layout_(layout),
+      on_hashed_(std::move(on_hashed)),
+      hashes_(layout.sharing().pages()),
+      ended_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (!ended_) throw_system_error("cannot begin to hash the guest's memory");
+}
+
+void PageHashes::watch(hypervisor::Poller& poller) const {
+  if (!threads_.empty()) poller.watch(ended_.get());
+  // Pages may have been left for the next batch.
+  if (threads_.empty() && !batch_.empty()) poller.wake_by(Time::clock::now());
+}
+
+bool PageHashes::advance() {
+  if (!end_batch()) return false;
+  const uint64_t pages = begin_batch();
+  if (pages == 0) return true;
+  start_threads(std::min<size_t>(pages / kPagesWorthAThread, kMostThreads));
+  if (threads_.empty()) work({});
+  return false;
+}
+
+void PageHashes::finish() {
+  while (!advance()) {
+    for (std::jthread& thread : threads_) thread.join();
+  }
+}
+
+bool PageHashes::end_batch() {
+  if (eventfd_t ended = 0; !threads_.empty() && ::eventfd_read(ended_.get(), &ended) == 0) threads_ended_ += ended;
+  if (threads_ended_ < threads_.size()) return false;
+  threads_.clear();
+  threads_ended_ = 0;
+  batch_.clear();
+  next_word_ = 0;
+  if (read_error_ != 0) throw_system_error("cannot read the guest's memory", read_error_);
+  return true;
+}
+
+uint64_t PageHashes::begin_batch() {
+  const hypervisor::SharedBitmap wanted = layout_.landed();
+  uint64_t count = 0;
+  for (size_t tried = 0; tried < wanted.parts() && batch_.size() < kWordsInABatch; ++tried) {
+    wanted.drain(next_part_, [&](size_t index, uint64_t pages) {
+      batch_.push_back({index, pages});
+      count += std::popcount(pages);
+    });
+    next_part_ = (next_part_ + 1) % wanted.parts();
+  }
+  return count;
+}
+
+void PageHashes::start_threads(size_t count) try {
+  if (count > 0) count = std::min(count, usable_cores());
+  while (threads_.size() < count) {
+    threads_.emplace_back([this](const std::stop_token& stop) {
+      set_haste(Haste::kNone);
+      work(stop);
+      ::eventfd_write(ended_.get(), 1);
+    });
+  }
+} catch (const std::system_error&) {
+  // The machine is out of threads, so those that started do more, or else the caller's.
+}
+
+void PageHashes::work(const std::stop_token& stop) {
+  for (size_t word = next_word_++; word < batch_.size() && !stop.stop_requested(); word = next_word_++) {
+    hash(batch_[word]);
+  }
+}
+
+void PageHashes::hash(const Word& word) {
+  alignas(64) std::array<std::byte, kWordBits * kPage> bytes;
+  uint64_t nonzero = 0;
+  uint64_t change = 0;
+  hypervisor::for_each_run(word.index, word.pages, [&](hypervisor::Run run) {
+    const size_t length = run.count * kPage;
+    const ssize_t read = ::pread(layout_.memory().fd(), bytes.data(), length, static_cast<off_t>(run.first * kPage));
+    if (std::cmp_not_equal(read, length)) read_error_ = read < 0 ? errno : EIO;
+    for (uint64_t page = run.first; page < run.end() && read_error_ == 0; ++page) {
+      const uint64_t fresh = hash_of(page, &bytes[(page - run.first) * kPage]);
+      if (fresh != 0) nonzero |= hypervisor::mask_of({page, 1});
+      // The table stays unallocated where the memory is.
+      if (fresh != hashes_[page]) change += fresh - std::exchange(hashes_[page], fresh);
+    }
+  });
+  digest_ += change;
+  if (on_hashed_) on_hashed_(word.index, word.pages, nonzero);
+}
+
+}  // namespace baton::qemu

@@ -1,0 +1,67 @@
+// The library is part of this program, so the two are always of one version, however an upgrade replaces files.
+#include "qemu/shim/shim_link.h"
+
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "base/system_error.h"
+#include "hypervisor/ipc/channel.h"
+#include "qemu/shim/frames.h"
+
+asm(".pushsection .rodata\n"
+    "baton_shim: .incbin \"" BATON_SHIM_FILE
+    "\"\n"
+    "baton_shim_end: .balign 8\n"
+    "baton_shim_size: .quad baton_shim_end - baton_shim\n"
+    ".popsection");
+extern "C" const char baton_shim[];
+extern "C" const int64_t baton_shim_size;
+
+namespace baton::qemu {
+
+ShimLink::ShimLink() : library_(::memfd_create("baton-shim", MFD_CLOEXEC)) {
+  if (!library_ || ::write(library_.get(), baton_shim, baton_shim_size) != baton_shim_size) {
+    throw_system_error("cannot make a file for QEMU's library");
+  }
+  std::tie(socket_, far_end_) = hypervisor::socket_pair();
+}
+
+void ShimLink::add_to(CommandLine& command, int guest_memory, const std::string& block) const {
+  const char* others = std::getenv("LD_PRELOAD");
+  command.environment["LD_PRELOAD"] =
+      fmt::format("/proc/self/fd/{} {}", command.pass(library_.get()), others ? others : "");
+  command.environment[kShimVariable] = fmt::format("{} {} {}", command.pass(far_end_.get()), guest_memory, block);
+}
+
+bool ShimLink::is_loaded() const {
+  char greeting = 0;
+  return ::recv(socket_.get(), &greeting, 1, MSG_DONTWAIT | MSG_PEEK) == 1;
+}
+
+ShimLink::Sockets ShimLink::offer() {
+  auto [frames, their_frames] = hypervisor::socket_pair();
+  auto [permits, their_permits] = hypervisor::socket_pair();
+  const std::array theirs{their_frames.get(), their_permits.get()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof theirs)> control{};
+  char byte = 0;
+  iovec data{&byte, 1};
+  msghdr message{.msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  cmsghdr* const rights = CMSG_FIRSTHDR(&message);
+  *rights = {.cmsg_len = CMSG_LEN(sizeof theirs), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(rights), theirs.data(), sizeof theirs);
+  if (::sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) != 1) {
+    throw_system_error("cannot give QEMU the sockets of a migration");
+  }
+  return {std::move(frames), std::move(permits)};
+}
+
+// The kernel closes the descriptors that a reader has left no room for.
+void ShimLink::withdraw() {
+  char byte = 0;
+  ::recv(far_end_.get(), &byte, 1, MSG_DONTWAIT);
+}
+
+}  // namespace baton::qemu
