@@ -298,9 +298,9 @@ void Sender::read(const vm::Read& read) {
 void Sender::serve_read() {
   const uint64_t limit = std::min(read_->limit, read_->began_at + kLargestRead);
   if (mode_ == Mode::kSaving) {
-    fill_window(pages_ ? pages_->stream() : saved_, limit);
+    fill_window(limit);
     const bool has_some = stream_->offset() > read_->began_at;
-    return has_some || stream_->offset() >= limit || has_stream_ended() ? answer_read() : void();
+    return has_some || stream_->offset() >= limit || has_qemu_ended() ? answer_read() : void();
   }
   if (pages_) return serve_read_beside_pages(limit);
 
@@ -329,7 +329,7 @@ void Sender::serve_read_beside_pages(uint64_t limit) {
     if (Time::clock::now() < read_->answer_by) return;
     if (pages_->stream().size() == 0) pages_->add_empty_frame();
   }
-  fill_window(pages_->stream(), limit);
+  fill_window(limit);
   answer_read();
   // This ends the stream's part in the agent's round.
   if (!pages_->is_first_scan() && pages_->stream().size() == 0)
@@ -356,7 +356,8 @@ void Sender::receive_unasked() {
   saved_.add(std::span(bytes).first(receive(bytes)));
 }
 
-void Sender::fill_window(ByteQueue& from, uint64_t limit) {
+void Sender::fill_window(uint64_t limit) {
+  ByteQueue& from = unread();
   for (size_t length = 1; length > 0; from.drop(length)) {
     const std::span<std::byte> room = stream_->next(limit);
     length = std::min(room.size(), from.size());
@@ -365,12 +366,6 @@ void Sender::fill_window(ByteQueue& from, uint64_t limit) {
     stream_->hash(bytes);
     stream_->advance(length);
   }
-}
-
-// The agent then has all of the stream, and has been told of every page.
-bool Sender::has_stream_ended() const {
-  if (socket_) return false;
-  return pages_ ? pages_->stream().size() == 0 && !pages_->is_scanning() : saved_.size() == 0;
 }
 
 void Sender::save() {
@@ -391,13 +386,15 @@ void Sender::continue_switchover() {
 }
 
 std::optional<vm::Stopped> Sender::saved() {
-  if (!has_stream_ended() || !pages_trouble_.empty() || machine_.migration() != "completed") return std::nullopt;
+  if (!has_qemu_ended() || !pages_trouble_.empty() || machine_.migration() != "completed") return std::nullopt;
   const std::optional<uint64_t> memory =
       memory_digest_.advance(machine_.memory_to_compare(), machine_.spec().memory_bytes());
   if (!memory) return std::nullopt;
   vm::Stopped stopped;
   const uint64_t pages_digest = pages_ ? pages_->digest() : 0;
-  *stopped.mutable_seal() = stream_->seal(*memory ^ pages_digest);
+  Stream whole = stream_.value();
+  whole.hash(unread().bytes());
+  *stopped.mutable_seal() = whole.seal(*memory ^ pages_digest);
   machine_.history().on_saved(stopped.seal().digest());
   vm::QemuHandover handover;
   handover.set_accelerator(machine_.accelerator());
@@ -407,7 +404,7 @@ std::optional<vm::Stopped> Sender::saved() {
   handover.set_pages_digest(pages_digest);
   if (machine_.memory_to_compare() >= 0) {
     *handover.mutable_memory() = memory_digest_.summary();
-    handover.mutable_memory()->set_stream_digest(stream_->digest());
+    handover.mutable_memory()->set_stream_digest(whole.digest());
   }
   const Levels needed = machine_.levels_needed();
   handover.mutable_levels()->insert(needed.begin(), needed.end());
@@ -423,10 +420,10 @@ vm::DeviceStatus& Sender::report() {
   vm::DeviceStatus& status = *statuses_.add_devices();
   status.set_device(stream_number(shared_));
   status.set_offset(stream_->offset());
-  const Bytes known = pages_ ? pages_->unmarked() + Bytes{pages_->stream().size()} : Bytes{saved_.size()};
+  const Bytes known = Bytes{unread().size()} + (pages_ ? pages_->unmarked() : Bytes{});
   if (mode_ == Mode::kSaving) {
     status.set_dirty_bytes(known.count());
-    status.set_ended(has_stream_ended());
+    status.set_ended(has_qemu_ended() && unread().size() == 0);
   } else {
     const bool is_all_known = pages_ && pages_->is_first_scan();
     const Bytes unseen = is_all_known ? Bytes{} : dirty_.at(Time::clock::now(), machine_.pass_began());

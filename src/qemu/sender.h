@@ -65,7 +65,10 @@ class Sender final : public handover::Sender {
 
   bool may_receive() const { return mode_ == Mode::kPrecopy && machine_.running() && socket_; }
   bool is_parked() const { return pages_ ? pages_->is_parked() : machine_.is_parked(); }
-  bool has_stream_ended() const;
+  // All that it has written has been taken, and the agent can see every page that it has named.
+  bool has_qemu_ended() const { return !socket_ && !(pages_ && pages_->is_scanning()); }
+  // The part of the stream that has been taken from QEMU, and that the agent has yet to read.
+  ByteQueue& unread() { return pages_ ? pages_->stream() : saved_; }
   void start_naming_pages();
   void follow_pages();
   void scan();
@@ -76,7 +79,7 @@ class Sender final : public handover::Sender {
   void count(std::function<void()> then = {});
   size_t receive(std::span<std::byte> into);
   void receive_unasked();
-  void fill_window(ByteQueue& from, uint64_t limit);
+  void fill_window(uint64_t limit);
   void continue_switchover();
   Duration time_to_load() const;
   vm::DeviceStatus& report();

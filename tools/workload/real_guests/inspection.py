@@ -41,9 +41,9 @@ def _hindrances_of(qemu: int) -> set[str]:
 
 def nonzero_memory_bytes(vm: Vm, qemu: int) -> int:
     """The floor of a drain needs it."""
-    start = _start_of_memory(qemu, vm.memory_bytes)
+    path, start = _place_of_memory(qemu, vm.memory_bytes)
     pages = 0
-    with open(f"/proc/{qemu}/mem", "rb", buffering=0) as memory:
+    with open(path, "rb", buffering=0) as memory:
         memory.seek(start)
         for _ in range(vm.memory_bytes // MIB):
             block = memory.read(MIB)
@@ -51,11 +51,16 @@ def nonzero_memory_bytes(vm: Vm, qemu: int) -> int:
     return pages * PAGE
 
 
-def _start_of_memory(qemu: int, size: int) -> int:
+def _place_of_memory(qemu: int, size: int) -> tuple[Path, int]:
+    """Shared memory is read from its file, since reading it through QEMU's mapping would allocate all of it."""
+    for descriptor in Path(f"/proc/{qemu}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if str(descriptor.readlink()).startswith("/memfd:guest-memory"):
+                return descriptor, 0
     with open(f"/proc/{qemu}/maps") as maps:
         for line in maps:
             span, permissions = line.split()[:2]
             start, end = (int(address, 16) for address in span.split("-"))
             if end - start == size and permissions == "rw-p":
-                return start
+                return Path(f"/proc/{qemu}/mem"), start
     raise LookupError(f"process {qemu} has no mapping of {size} bytes")

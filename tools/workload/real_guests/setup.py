@@ -27,6 +27,11 @@ _DISK_BYTES = 4 * MIB
 # What Linux and its initial RAM disk make nonzero; and what they and the firmware leave no program room in.
 _SYSTEM_MIB = 56
 _RESERVED_MIB = 80
+# Linux describes each page in 64 bytes, maps it in 8 more, and keeps some free.
+_KERNELS_SHARE = 0.03
+# From this size a q35 machine has memory above 4 GiB, and Linux sets buffers aside for devices that cannot reach that.
+_SPLIT_ABOVE_MIB = 2816
+_BOUNCE_BUFFERS_MIB = 64
 
 
 def check_machine(programs: Path) -> None:
@@ -65,10 +70,16 @@ def addresses(plan: Plan) -> dict[str, str]:
     return {vm.name: str(_NETWORK[number]) for number, vm in enumerate(plan.real_guests, start=2)}
 
 
+def _room_mib(memory_mib: int) -> int:
+    """The most that a guest's program can fill."""
+    bounce_buffers = _BOUNCE_BUFFERS_MIB if memory_mib >= _SPLIT_ABOVE_MIB else 0
+    return memory_mib - max(_RESERVED_MIB, _SYSTEM_MIB + round(memory_mib * _KERNELS_SHARE)) - bounce_buffers
+
+
 def command_line(vm: Vm, plan: Plan) -> str:
     """Its own program makes the writes that a simulated VM would, though evenly."""
     group, memory_mib = vm.group, vm.memory_bytes // MIB
-    fill_mib = max(1, min(round(memory_mib * (1 - group.zero_fraction)) - _SYSTEM_MIB, memory_mib - _RESERVED_MIB))
+    fill_mib = max(1, min(round(memory_mib * (1 - group.zero_fraction)) - _SYSTEM_MIB, _room_mib(memory_mib)))
     # A guest can tell whether a device answers as it did before only if that device's state never changes.
     steady = all(not (each.dirty_mib_s or each.shrink) for each in group.devices)
     settings = {
