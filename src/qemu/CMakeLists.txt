@@ -17,6 +17,11 @@ set(shim_file ${CMAKE_CURRENT_BINARY_DIR}/libbaton_shim.so)
 set_source_files_properties(shim/shim_link.cc PROPERTIES OBJECT_DEPENDS ${shim_file}
                             COMPILE_DEFINITIONS BATON_SHIM_FILE="${shim_file}")
 
+baton_library(baton_qemu_pages
+  SOURCES pages/arriving_pages.cc pages/frame_reader.cc pages/huge_pages.cc pages/leaving_pages.cc pages/page_hashes.cc
+          pages/splitter.cc
+  USES baton_handover baton_vm_link xxhash)
+
 baton_library(baton_qemu
   SOURCES cache_mode.cc device_port.cc dirty_estimate.cc name_check.cc power_off_note.cc receiver.cc
           sender.cc vm_loop.cc whole_vm.cc
@@ -25,9 +30,8 @@ baton_library(baton_qemu
           machine/command_line.cc machine/console.cc machine/disks.cc machine/halt_watch.cc
           machine/heard_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
-          pages/arriving_pages.cc pages/frame_reader.cc pages/huge_pages.cc pages/leaving_pages.cc pages/page_hashes.cc
-          pages/splitter.cc shim/shim_link.cc
-  USES baton_handover baton_log baton_messages baton_qemu_probe baton_storage_folder xxhash protobuf::libprotobuf)
+          shim/shim_link.cc
+  USES baton_qemu_pages baton_log baton_messages baton_qemu_probe baton_storage_folder xxhash protobuf::libprotobuf)
 add_dependencies(baton_qemu baton_shim)
 
 baton_program(baton-qemu SOURCES main.cc USES baton_qemu SIMULATION baton_sim)

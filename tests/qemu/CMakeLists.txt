@@ -5,7 +5,7 @@ add_custom_command(OUTPUT kernel.elf DEPENDS guest.cc
                            -o kernel.elf ${CMAKE_CURRENT_SOURCE_DIR}/guest.cc)
 
 baton_test(qemu_test SOURCES kernel.elf confinement_test.cc dirty_estimate_test.cc flush_times_test.cc nic_test.cc
-                             claim_watch_test.cc memory_comparison_test.cc qemu_host.cc qemu_test.cc
+                             claim_watch_test.cc memory_comparison_test.cc pages_test.cc qemu_host.cc qemu_test.cc
            USES baton_qemu sim_test_hosts)
 target_compile_definitions(qemu_test PRIVATE BATON_QEMU_PROGRAM="$<TARGET_FILE:baton-qemu>"
                                              BATON_TEST_GUEST="${CMAKE_CURRENT_BINARY_DIR}/kernel.elf")

@@ -1,6 +1,8 @@
 // Judges the guest by what it writes to its console.
 #include "tests/qemu/qemu_host.h"
 
+#include <sys/stat.h>
+
 #include <fstream>
 
 namespace baton::qemu {
@@ -13,7 +15,8 @@ bool has_qemu_10() {
 QemuHost::QemuHost(sim::testing::World& world, const std::string& name)
     : TestHost(world, name, {{"qemu", BATON_QEMU_PROGRAM}},
                {{"qemu",
-                 {"--image-dir", world.folder / "images", "--feature=machine:pc-q35-10.0", "--feature=cpu:qemu64"}}}),
+                 {"--image-dir", world.folder / "images", "--feature=machine:pc-q35-10.0",
+                  "--feature=machine:pc-q35-7.2", "--feature=cpu:qemu64"}}}),
       world_(world) {
   if (std::filesystem::create_directory(world.folder / "images")) {
     std::filesystem::copy_file(BATON_TEST_GUEST, world.folder / "images/guest");
@@ -57,11 +60,20 @@ char QemuHost::vcpu_state() const {
   throw std::runtime_error("QEMU has no vCPU");
 }
 
+Bytes QemuHost::allocated_memory() const {
+  struct stat status {};
+  EXPECT_EQ(::stat(memory_file().c_str(), &status), 0);
+  return Bytes{S_BLKSIZE} * status.st_blocks;
+}
+
 void QemuHost::write_behind_qemus_back(Bytes address) const {
+  std::fstream(memory_file()).seekp(static_cast<std::streamoff>(address.count())) << "missed";
+}
+
+std::filesystem::path QemuHost::memory_file() const {
   for (const auto& descriptor : std::filesystem::directory_iterator(in_proc("fd"))) {
-    if (!read_symlink(descriptor).string().starts_with("/memfd:guest-memory")) continue;
-    std::fstream(descriptor.path()).seekp(static_cast<std::streamoff>(address.count())) << "missed";
-    return;
+    std::error_code closed;
+    if (read_symlink(descriptor, closed).string().starts_with("/memfd:guest-memory")) return descriptor;
   }
   throw std::runtime_error("the guest's memory is not in a file");
 }

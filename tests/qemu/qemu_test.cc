@@ -39,6 +39,16 @@ struct QemuWithDevices : Qemu {
 
 INSTANTIATE_TYPED_TEST_SUITE_P(RealWithDevices, Contract, QemuWithDevices);
 
+struct QemuNamingPages : Qemu {
+  using Host = qemu::PagesHost;
+};
+struct QemuNamingPagesWithDevices : QemuWithDevices {
+  using Host = qemu::PagesHost;
+};
+
+INSTANTIATE_TYPED_TEST_SUITE_P(RealByPages, Contract, QemuNamingPages);
+INSTANTIATE_TYPED_TEST_SUITE_P(RealByPagesWithDevices, Contract, QemuNamingPagesWithDevices);
+
 namespace {
 
 using ::testing::HasSubstr;
@@ -269,6 +279,104 @@ TEST_F(MissedWrite, ChangesTheDigestOfASourceThatSendsNoSummary) {
   const peer::Seal verified = mover->finish(stopped);
   EXPECT_EQ(verified.step(), stopped.seal().step());
   EXPECT_NE(verified.digest(), stopped.seal().digest());
+}
+
+class ByPages : public Contract<QemuNamingPages> {
+ protected:
+  // As an agent does at the end of a round.
+  static void send_round(Mover& mover, DrivenHost& from, uint64_t attempt) {
+    from.send(attempt, "query {}");
+    while (from.await(Event::kDevices).devices().devices(0).read()) continue;
+    mover.copy_devices();
+    mover.copy_memory();
+  }
+};
+
+TEST_F(ByPages, AGuestMovesBackAndForthWithUndonePausesAndNoPageDiffers) {
+  spec.mutable_qemu()->set_compare_memory(true);
+  source.start(spec);
+  ASSERT_TRUE(source.matches_reference(spec));
+  DrivenHost* from = &source;
+  DrivenHost* to = &destination;
+  for (uint64_t attempt = 1; attempt <= 10; ++attempt, std::swap(from, to)) {
+    Mover mover(world, *from, *to, spec, attempt);
+    for (int pause = 0; pause < 3; ++pause) {
+      send_round(mover, *from, attempt);
+      mover.pause();
+      from->send(attempt, "resume {}");
+      EXPECT_FALSE(from->await(Event::kResumed).resumed().attempt_over());
+    }
+    mover.complete();
+    EXPECT_GT(mover.memory_sent(), 1_MiB);
+    ASSERT_TRUE(to->matches_reference(spec));
+  }
+}
+
+TEST_F(ByPages, MemoryThatTheGuestNeverTouchedStaysUnallocatedOnBothHosts) {
+  spec.set_memory_bytes((512_MiB).count());
+  Mover mover = begin();
+  send_round(mover, source, 1);
+  mover.prepare();
+  EXPECT_LT(source.allocated_memory(), 32_MiB);
+  EXPECT_LT(destination.allocated_memory(), 32_MiB);
+}
+
+TEST_F(ByPages, AFlippedBitInAPageIsFoundBeforeQemuLoadsItsDevices) {
+  source.start(spec);
+  ASSERT_TRUE(source.matches_reference(spec));
+  Mover mover = retry(1);
+  mover.pause();
+  const vm::Stopped stopped = mover.stop_copy();
+  mover.corrupt_next_chunk(4000);
+  mover.send_rest(stopped);
+  const Event event = destination.await(Event::kFailed);
+  EXPECT_TRUE(event.corrupt());
+  EXPECT_THAT(event.failed(), HasSubstr("memory was damaged"));
+}
+
+TEST_F(ByPages, AFlippedBitInTheStreamNeverPassesForTheSourcesState) {
+  Mover mover = begin();
+  mover.pause();
+  const vm::Stopped stopped = mover.stop_copy();
+  mover.copy_memory();
+  // This is in the firmware.
+  mover.corrupt_next_chunk(100'000);
+  EXPECT_NE(mover.finish(stopped).digest(), stopped.seal().digest());
+}
+
+TEST_F(ByPages, AWriteThatQemuMissedIsFoundByTheFullComparison) {
+  spec.mutable_qemu()->set_compare_memory(true);
+  Mover mover = begin();
+  send_round(mover, source, 1);
+  source.write_behind_qemus_back(20_MiB);
+  mover.pause();
+  mover.send_rest(mover.stop_copy());
+  EXPECT_THAT(destination.await(Event::kFailed).failed(),
+              HasSubstr("differs from the source's in the page at 0x1400000"));
+}
+
+TEST_F(ByPages, AttemptsThatEndAtOnceLeaveQemuAbleToMigrate) {
+  source.start(spec);
+  constexpr uint64_t kAttempts = 40;
+  for (uint64_t attempt = 1; attempt <= kAttempts; ++attempt) {
+    source.send(attempt, "begin_precopy {}");
+    if (attempt % 4 != 0) source.await(Event::kPrecopying);
+    world.run_for(attempt % 3 * 1ms);
+    source.send(attempt, "renounce {}");
+    source.await(Event::kRenounced);
+    source.take(Event::kPrecopying);
+  }
+  retry(kAttempts + 1).complete();
+  EXPECT_TRUE(destination.matches_reference(spec));
+}
+
+TEST_F(ByPages, AGuestOfAnOldMachineTypeMoves) {
+  spec.mutable_qemu()->set_machine_type("pc-q35-7.2");
+  Mover mover = begin();
+  send_round(mover, source, 1);
+  mover.complete();
+  EXPECT_GT(mover.memory_sent(), Bytes{});
+  EXPECT_TRUE(destination.matches_reference(spec));
 }
 
 class MonitorTest : public ::testing::Test {

@@ -10,7 +10,6 @@
 
 #include "qemu/pages/page_hashes.h"
 #include "qemu/pages/splitter.h"
-#include "qemu/shim/shim_link.h"
 
 namespace baton::qemu {
 

@@ -68,7 +68,7 @@ class DrivenHost : hypervisor::Hypervisor::Listener {
   void lose_agent();
   std::vector<VmName> start_agent();
 
-  void send(vm::Command command) { hypervisor().send(kVm, std::move(command)); }
+  virtual void send(vm::Command command) { hypervisor().send(kVm, std::move(command)); }
   // The command is in Protobuf's text format.
   void send(uint64_t attempt, const std::string& text) { send(command(attempt, text)); }
   // Removes the oldest event of that kind, waiting for one if need be.

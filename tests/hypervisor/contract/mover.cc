@@ -62,6 +62,7 @@ void Mover::land(const peer::Chunk& chunk) {
 
 void Mover::copy_memory() {
   hypervisor::DirtyLog& log = from_.hypervisor().dirty_log(kVm);
+  log.take_in_found();
   log.begin_round();
   for (peer::Chunk chunk; log.take(256_KiB, chunk), chunk.bytes() > 0; chunk.Clear()) {
     land(chunk);

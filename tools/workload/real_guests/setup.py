@@ -27,11 +27,13 @@ _DISK_BYTES = 4 * MIB
 # What Linux and its initial RAM disk make nonzero; and what they and the firmware leave no program room in.
 _SYSTEM_MIB = 56
 _RESERVED_MIB = 80
-# Linux describes each page in 64 bytes, maps it in 8 more, and keeps some free.
-_KERNELS_SHARE = 0.03
-# From this size a q35 machine has memory above 4 GiB, and Linux sets buffers aside for devices that cannot reach that.
-_SPLIT_ABOVE_MIB = 2816
-_BOUNCE_BUFFERS_MIB = 64
+# Above this size Linux uses huge pages, and keeps much more free for them. These are from MemAvailable, at 1 to 8 GiB.
+_SMALL_MIB = 512
+_RESERVED_IF_LARGE_MIB = 136
+_KERNELS_SHARE = 0.025
+# From this size a q35 machine has memory above 4 GiB. Linux then has one more zone, and buffers for 32-bit devices.
+_SPLIT_FROM_MIB = 2816
+_RESERVED_IF_SPLIT_MIB = 104
 
 
 def check_machine(programs: Path) -> None:
@@ -72,8 +74,10 @@ def addresses(plan: Plan) -> dict[str, str]:
 
 def _room_mib(memory_mib: int) -> int:
     """The most that a guest's program can fill."""
-    bounce_buffers = _BOUNCE_BUFFERS_MIB if memory_mib >= _SPLIT_ABOVE_MIB else 0
-    return memory_mib - max(_RESERVED_MIB, _SYSTEM_MIB + round(memory_mib * _KERNELS_SHARE)) - bounce_buffers
+    if memory_mib <= _SMALL_MIB:
+        return memory_mib - _RESERVED_MIB
+    room = round(memory_mib * (1 - _KERNELS_SHARE)) - _RESERVED_IF_LARGE_MIB
+    return room - _RESERVED_IF_SPLIT_MIB if memory_mib >= _SPLIT_FROM_MIB else room
 
 
 def command_line(vm: Vm, plan: Plan) -> str:
