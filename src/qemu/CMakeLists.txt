@@ -1,5 +1,5 @@
 # Controllers and the command line use this one too.
-baton_library(baton_qemu_settings SOURCES settings/levels.cc settings/settings.cc
+baton_library(baton_qemu_settings SOURCES settings/levels.cc settings/settings.cc settings/vfio.cc
   USES baton_base baton_vm_messages fmt::fmt xxhash)
 
 # An agent asks QEMU what it can do.
@@ -7,6 +7,12 @@ baton_library(baton_qemu_probe
   SOURCES process/confinement.cc machine/image_file.cc process/launch.cc machine/monitor.cc
           machine/probe.cc network/links.cc process/diverted_syncs.cc
   USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json)
+
+# An agent finds its host's real devices, and each guest's process takes some.
+baton_library(baton_vfio
+  SOURCES vfio/assignment.cc vfio/device.cc vfio/examination.cc vfio/host_settings.cc vfio/inventory.cc
+          vfio/preparation.cc
+  USES baton_qemu_settings baton_vm_link absl::strings xxhash)
 
 baton_library(baton_qemu
   SOURCES cache_mode.cc device_port.cc dirty_estimate.cc name_check.cc power_off_note.cc receiver.cc
@@ -16,6 +22,6 @@ baton_library(baton_qemu
           machine/command_line.cc machine/console.cc machine/disks.cc machine/halt_watch.cc
           machine/heard_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
-  USES baton_handover baton_log baton_messages baton_qemu_probe baton_storage_folder xxhash protobuf::libprotobuf)
+  USES baton_handover baton_log baton_messages baton_qemu_probe baton_storage_folder baton_vfio xxhash protobuf::libprotobuf)
 
 baton_program(baton-qemu SOURCES main.cc USES baton_qemu SIMULATION baton_sim)

@@ -1,6 +1,7 @@
 // Maps those flags onto QemuSettings. The controller checks the values.
 #include "cli/local/real_guest_flags.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <CLI/CLI.hpp>
@@ -29,6 +30,16 @@ void add_nic(v1::QemuSettings& settings, const std::string& text) {
   nic.set_mac(parts.second);
 }
 
+void add_vfio(v1::QemuSettings& settings, const std::string& text) {
+  const std::vector<std::string> parts = absl::StrSplit(text, absl::MaxSplits('=', 1));
+  uint32_t count = 1;
+  if (parts.size() > 1 && !absl::SimpleAtoi(parts[1], &count))
+    throw CLI::ValidationError("--vfio", "give MODEL or MODEL=COUNT");
+  v1::VfioDevices& devices = *settings.add_vfio();
+  devices.set_model(parts[0]);
+  devices.set_count(count);
+}
+
 }  // namespace
 
 void add_real_guest_flags(CLI::App& create, v1::VmSpec& spec) {
@@ -48,6 +59,7 @@ void add_real_guest_flags(CLI::App& create, v1::VmSpec& spec) {
   };
   add_each("--disk", "IMAGE[,readonly]", add_disk, "In the hosts' folder of images. It boots from the first");
   add_each("--nic", "BRIDGE[,mac=MAC]", add_nic, "A virtio NIC. May be repeated, as may --disk");
+  add_each("--vfio", "MODEL[=COUNT]", add_vfio, "Real devices of its host's. It then moves only while stopped");
   const auto set_vcpus = [&spec](uint32_t vcpus) { spec.mutable_qemu()->set_vcpus(vcpus); };
   create.add_option_function<uint32_t>("--vcpus", set_vcpus, "Default 1")
       ->check(CLI::Range(1U, 255U).description(""))

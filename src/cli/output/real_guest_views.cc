@@ -3,10 +3,20 @@
 
 #include <fmt/format.h>
 
+#include "cli/output/table.h"
 #include "hypervisor/backends.h"
 #include "qemu/settings/settings.h"
 
 namespace baton::cli {
+namespace {
+
+std::string in_words(const v1::VfioMigration& migration) {
+  if (!migration.stop_copy()) return "none";
+  return fmt::format("stop-copy{}{}{}{}", migration.precopy() ? ",precopy" : "", migration.p2p() ? ",p2p" : "",
+                     migration.reports_regrowth() ? ",regrowth" : "", migration.logs_dma() ? ",dma-log" : "");
+}
+
+}  // namespace
 
 std::string machine_of(const v1::VmSpec& spec) {
   if (!hypervisor::is_real_guest(spec)) return "";
@@ -23,6 +33,26 @@ std::string disks_of(const v1::QemuSettings& settings) {
 
 std::string nics_of(const v1::Vm& vm) {
   return fmt::format("{}", fmt::join(qemu::addresses_of(VmName{vm.name()}, vm.spec().qemu()), ", "));
+}
+
+std::string vfio_of(const v1::QemuSettings& settings) {
+  std::vector<std::string> parts;
+  for (const v1::VfioDevices& devices : settings.vfio())
+    parts.push_back(fmt::format("{} x {}", devices.count(), devices.model()));
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string vfio_models_of(const v1::HostSpec& host) {
+  if (host.vfio_models().empty()) return "";
+  Table table({"VFIO MODEL", "COUNT", "HARDWARE", "TAG", "MIGRATION"});
+  std::string problems;
+  for (const v1::VfioModel& model : host.vfio_models()) {
+    table.add(
+        {model.name(), std::to_string(model.count()), model.hardware(), model.tag(), in_words(model.migration())});
+    for (const std::string& problem : model.problems())
+      problems += fmt::format("Left out of {}: {}\n", model.name(), problem);
+  }
+  return "\n" + table.text() + problems;
 }
 
 }  // namespace baton::cli

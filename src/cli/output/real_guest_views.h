@@ -10,5 +10,9 @@ namespace baton::cli {
 std::string machine_of(const v1::VmSpec& spec);
 std::string disks_of(const v1::QemuSettings& settings);
 std::string nics_of(const v1::Vm& vm);
+std::string vfio_of(const v1::QemuSettings& settings);
+
+// A table for `baton host show`, and why any device is left out. Empty for a host that has no VFIO models.
+std::string vfio_models_of(const v1::HostSpec& host);
 
 }  // namespace baton::cli

@@ -18,6 +18,7 @@
 #include "cli/output/table.h"
 #include "hypervisor/backends.h"
 #include "migration/guest_loss.h"
+#include "qemu/settings/vfio.h"
 
 namespace baton::cli {
 namespace {
@@ -126,6 +127,10 @@ std::vector<std::string> devices_of(const v1::Host& host, auto describe) {
   for (const std::string& model : spec.device_models()) {
     parts.push_back(
         describe(model, count_in(host.used_devices(), model).value_or(0), count_in(spec.device_counts(), model)));
+  }
+  for (const v1::VfioModel& model : spec.vfio_models()) {
+    const std::string name = qemu::resource_of(model.name());
+    parts.push_back(describe(name, count_in(host.used_devices(), name).value_or(0), model.count()));
   }
   uint64_t all = 0;
   for (const auto& [model, used] : host.used_devices()) all += used;
@@ -337,7 +342,7 @@ std::string table(std::span<const v1::Rack> racks) {
 std::string table(std::span<const v1::Vm> vms) {
   Table table({"NAME", "STATE", "HOST", "MEMORY", "DEVICES", "MIGRATION", "NOTE"});
   for (const v1::Vm& vm : vms) {
-    uint64_t devices = 0;
+    uint64_t devices = qemu::count_vfio_devices(vm.spec().qemu());
     for (const v1::DeviceGroup& group : vm.spec().devices()) devices += group.count();
     table.add({vm.name(), word(vm.state()), vm.host(), size(vm.spec().memory_bytes()), to_string(devices),
                vm.migration(), vm.waiting_for()});
@@ -418,7 +423,7 @@ std::string details(const v1::Host& host) {
       {"Memory", usage(host.used_memory_bytes(), limit_of(spec.memory_bytes()), size)},
       {"Devices", devices_in_full(host)},
   });
-  return text + cordons_of(host) + (host.has_power() ? "\n" + power_devices_of({&host, 1}) : "");
+  return text + vfio_models_of(spec) + cordons_of(host) + (host.has_power() ? "\n" + power_devices_of({&host, 1}) : "");
 }
 
 std::string details(const v1::Vm& vm) {
@@ -443,6 +448,7 @@ std::string details(const v1::Vm& vm) {
       {"Kernel", vm.spec().qemu().kernel()},
       {"Disks", disks_of(vm.spec().qemu())},
       {"NICs", nics_of(vm)},
+      {"VFIO devices", vfio_of(vm.spec().qemu())},
   });
   if (vm.spec().devices().empty()) return text;
   Table devices({"DEVICES", "MODEL", "INITIAL", "BULK", "FINAL", "REGROWS"});

@@ -95,6 +95,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   if (request.spec().has_qemu() &&
       std::ranges::count(host.spec().features(), qemu::hardware_feature(qemu::kHardwareVersion)) > 0)
     record.mutable_spec()->mutable_qemu()->set_hardware_version(qemu::kHardwareVersion);
+  if (request.spec().has_qemu()) qemu::mark_machine_type(*record.mutable_spec()->mutable_qemu());
   if (absl::Status status = set_policy(record, request.policy(), parts); !status.ok()) return status;
   record.set_id(parts.context.new_id());
   migration::make_current(record, parts.context.store.position(), parts.context.new_id());

@@ -47,6 +47,12 @@ class BlockerList {
 
  private:
   void add_those_of_its_process() {
+    if (!record_.spec().qemu().vfio().empty() && !has_no_process(record_)) {
+      list_.push_back(
+          {Blocker::kRefuses,
+           failure_of(v1::REASON_VM_BLOCKED, "it has VFIO devices, which Baton cannot yet move while they run",
+                      "stop it with `baton vm stop " + vm_.name + "`, move it, and start it again")});
+    }
     if (const auto* obstacle = reports_.claim_obstacle(vm_))
       add(Blocker::kDooms, v1::REASON_PEER_LOST, obstacle->why());
     if (const v1::Failure* defect = reports_.defect_of(vm_)) list_.push_back({Blocker::kDooms, *defect});

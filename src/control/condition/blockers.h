@@ -18,6 +18,8 @@ struct Blocker {
     kHolds,
     // An attempt would fail, so a dry run does. The planner makes one all the same, since hosts have later news.
     kDooms,
+    // It lasts as long as the VM's process. A migration fails with no attempt, and so does a dry run.
+    kRefuses,
   };
 
   Effect effect;
@@ -27,7 +29,7 @@ struct Blocker {
 // The most fundamental comes first. It costs nothing for a VM that has none.
 std::vector<Blocker> blockers_of(const Vm& vm, const Context& context, const Reports& reports);
 
-// The first of those for which the planner waits.
+// The first of those for which the planner makes no attempt.
 std::optional<Blocker> awaited_blocker(const Vm& vm, const Context& context, const Reports& reports);
 // The first for which a dry run fails; or else why no pause of the VM could keep these settings.
 std::optional<v1::Failure> foreseen_failure(const Vm& vm, const v1::Settings& settings, const Context& context,

@@ -591,8 +591,10 @@ class Steering {
           failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why, "start the migration again").failure());
     }
     if (needs_source && !is_timed_by(*source) && reports_.awaits_clock_of(*source)) return await_source();
-    if (const auto blocker = awaited_blocker(*fleet_.vm(vm_.name()), context_, reports_))
+    if (const auto blocker = awaited_blocker(*fleet_.vm(vm_.name()), context_, reports_)) {
+      if (blocker->effect == Blocker::kRefuses) return fail_with(blocker->failure);
       return blocker->effect == Blocker::kHolds ? revisit_in(kLookForHostsEvery) : void();
+    }
     if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
 
     const Wish wish = wish_to_migrate();

@@ -7,6 +7,7 @@
 #include "hypervisor/backends.h"
 #include "migration/ownership/record.h"
 #include "qemu/settings/settings.h"
+#include "qemu/settings/vfio.h"
 
 namespace baton::control {
 
@@ -24,15 +25,20 @@ bool storages_differ(const Host& one, const Host& other) {
 Offer Offer::of(const Host& of_host) {
   const v1::HostSpec& host = of_host.spec();
   const v1::HostStorage& storage = of_host.record.storage();
-  return {.models = {host.device_models().begin(), host.device_models().end()},
-          .backends = hypervisor::backends_of(host),
-          .features = {host.features().begin(), host.features().end()},
-          .levels = qemu::to_levels(host.levels()),
-          .legacy = host.protocol() == v1::PROTOCOL_LEGACY,
-          .pool = pool_label(host),
-          .storage = storage.id(),
-          .storage_is_unconfirmed = storage.unconfirmed(),
-          .mount_is_refused = !storage.refusal().empty()};
+  Offer offer{.models = {host.device_models().begin(), host.device_models().end()},
+              .backends = hypervisor::backends_of(host),
+              .features = {host.features().begin(), host.features().end()},
+              .levels = qemu::to_levels(host.levels()),
+              .legacy = host.protocol() == v1::PROTOCOL_LEGACY,
+              .pool = pool_label(host),
+              .storage = storage.id(),
+              .storage_is_unconfirmed = storage.unconfirmed(),
+              .mount_is_refused = !storage.refusal().empty()};
+  for (const v1::VfioModel& model : host.vfio_models()) {
+    offer.models.insert(qemu::resource_of(model.name()));
+    offer.features.insert(qemu::compatibility_of(model));
+  }
+  return offer;
 }
 
 // An agent of 0.3.0 does not say which it has, and that version knows of only one.
@@ -73,6 +79,10 @@ Need Need::to_migrate(const Vm& vm) {
   for (const std::string& feature : vm.owner->spec().features()) {
     if (feature == qemu::kKvm || feature == qemu::kEmulation) need.requirements.features.insert(feature);
   }
+  for (const v1::VfioModel& model : vm.owner->spec().vfio_models()) {
+    if (need.requirements.models.contains(qemu::resource_of(model.name())))
+      need.requirements.features.insert(qemu::compatibility_of(model));
+  }
   const cluster::ArrivalLevels& arrival = vm.record.arrival_levels();
   need.requirements.levels =
       qemu::levels_needed_by(vm.record.spec(), qemu::to_levels(vm.owner->spec().levels()),
@@ -82,7 +92,8 @@ Need Need::to_migrate(const Vm& vm) {
 
 bool Room::counts_only_slots() const {
   const v1::HostSpec& spec = host->spec();
-  return spec.memory_bytes() == 0 && spec.device_slots() == 0 && spec.device_counts().empty();
+  return spec.memory_bytes() == 0 && spec.device_slots() == 0 && spec.device_counts().empty() &&
+         spec.vfio_models().empty();
 }
 
 Wish Wish::to_recover(const Vm& vm, const Fleet& fleet) {

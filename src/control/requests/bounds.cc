@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "baton/cluster.pb.h"
+#include "qemu/settings/vfio.h"
 
 namespace baton::control {
 namespace {
@@ -56,6 +57,9 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         {"baton.v1.HostSpec.labels", {.elements = 256}},
         {"baton.v1.HostSpec.device_models", {.bytes = kDefaultBytes, .elements = 256}},
         {"baton.v1.HostSpec.device_counts", {.elements = 256}},
+        {"baton.v1.HostSpec.vfio_models", {.elements = qemu::kMostVfioModels}},
+        {"baton.v1.VfioModel.problems", {.bytes = kDefaultBytes, .elements = qemu::kMostVfioProblems}},
+        {"baton.v1.QemuSettings.vfio", {.elements = kDevices}},
         // A drain may name every host of the largest fleet.
         {"baton.v1.HostSelector.hosts", {.bytes = kDefaultBytes, .elements = 50'000}},
         // Each is looked up for every host.

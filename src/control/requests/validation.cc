@@ -60,6 +60,7 @@ absl::Status validate(const v1::HostSpec& spec) {
   checks.name("host", spec.name());
   checks.name("rack", spec.rack());
   for (const std::string& backend : spec.backends()) checks.name("backend", backend);
+  for (const v1::VfioModel& model : spec.vfio_models()) checks.name("VFIO model", model.name());
   checks.also(validate_rate("link_bytes_per_s", spec.link_bytes_per_s()));
   checks.that(spec.ByteSizeLong() <= kLargestHostSpec, "the host's labels and models take more than 16 KiB");
   checks.that(!spec.peer_address().empty(), "the host gave no address for its peers");

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "hypervisor/shape.h"
+#include "qemu/settings/vfio.h"
 
 namespace baton::control {
 namespace {
@@ -34,11 +35,19 @@ Resources Resources::of(const v1::VmSpec& vm) {
     needs.devices += group.count();
     if (group.count() > 0) needs.of_model[group.model()] += group.count();
   }
+  for (const v1::VfioDevices& group : vm.qemu().vfio()) {
+    needs.devices += group.count();
+    needs.of_model[qemu::resource_of(group.model())] += group.count();
+  }
   return needs;
 }
 
 Resources Resources::of(const v1::HostSpec& host) {
   Resources limits{.memory_bytes = limit(host.memory_bytes()), .slots = host.vm_slots()};
+  for (const v1::VfioModel& model : host.vfio_models()) {
+    if (limits.of_model.emplace(qemu::resource_of(model.name()), model.count()).second)
+      change(limits.devices, model.count());
+  }
   for (const std::string& model : host.device_models()) {
     const auto declared = host.device_counts().find(model);
     const int64_t count = declared == host.device_counts().end() ? kUnlimited : declared->second;

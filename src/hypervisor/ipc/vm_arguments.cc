@@ -9,12 +9,13 @@
 namespace baton::hypervisor {
 
 VmArguments parse_vm_arguments(int argc, char** argv) {
-  static constexpr std::array<option, 8> kOptions{{{"vm", required_argument, nullptr, 'v'},
+  static constexpr std::array<option, 9> kOptions{{{"vm", required_argument, nullptr, 'v'},
                                                    {"host", required_argument, nullptr, 'o'},
                                                    {"run-dir", required_argument, nullptr, 'r'},
                                                    {"data-dir", required_argument, nullptr, 'd'},
                                                    {"history", required_argument, nullptr, 'h'},
                                                    {"image-dir", required_argument, nullptr, 'i'},
+                                                   {"vfio", required_argument, nullptr, 'p'},
                                                    {"feature", required_argument, nullptr, 'f'}}};
   VmArguments arguments;
   int letter = 0;
@@ -25,6 +26,7 @@ VmArguments parse_vm_arguments(int argc, char** argv) {
     if (letter == 'd') arguments.data_dir = optarg;
     if (letter == 'h') arguments.history = optarg;
     if (letter == 'i') arguments.image_dir = optarg;
+    if (letter == 'p') arguments.vfio_devices.emplace_back(optarg);
     if (letter == 'f') arguments.features.insert(optarg);
   }
   if (letter == '?' || !is_valid_name(arguments.vm.value)) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -18,6 +19,8 @@ struct VmArguments {
   // For real guests: the one folder whose files a spec may name, and the host's v1.HostSpec.features.
   std::filesystem::path image_dir;
   std::set<std::string> features;
+  // The real devices that it may choose from: see qemu/vfio/device.h.
+  std::vector<std::string> vfio_devices;
 };
 
 // Exits with a message if they are wrong, which means that a person ran the program.

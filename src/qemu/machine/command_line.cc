@@ -5,6 +5,7 @@
 
 #include "qemu/machine/halt_watch.h"
 #include "qemu/settings/settings.h"
+#include "qemu/settings/vfio.h"
 
 namespace baton::qemu {
 namespace {
@@ -35,6 +36,32 @@ void add_images(CommandLine& command, const v1::QemuSettings& settings, std::spa
     if (image.use == ImageFile::Use::kInitrd) command.add("-initrd", path);
   }
   if (!settings.kernel().empty()) command.add("-append", settings.command_line());
+}
+
+// Each has a PCI Express port to itself, as a card's drivers expect. The ports' addresses are fixed, and lie above
+// those that QEMU gives to the most disks and NICs, so a guest finds its devices in the same places on every host.
+void add_vfio_devices(CommandLine& command, const vfio::Assignment& assignment, uint64_t memory_bytes) {
+  constexpr size_t kFirstSlot = 0x1b;
+  constexpr size_t kPortsInASlot = 8;
+  static_assert(kFirstSlot + kMostVfioDevices / kPortsInASlot <= 0x1f, "the chipset has that slot");
+  // The firmware and the devices' own tables are mapped too. It is the margin that libvirt allows.
+  constexpr uint64_t kPinnedBesidesMemory = 1 << 30;
+  for (size_t port = 0; const vfio::Assignment::Slot& slot : assignment.slots()) {
+    command.add("-device", fmt::format("pcie-root-port,id=port{0},chassis={1},addr={2:x}.{3},multifunction=on,"
+                                       "hotplug=off",
+                                       port, port + 1, kFirstSlot + port / kPortsInASlot, port % kPortsInASlot));
+    // With migration off, QEMU itself refuses to move the guest, whoever asks.
+    for (size_t number = 0; const std::filesystem::path& function : slot.device.functions) {
+      command.add("-device",
+                  fmt::format("vfio-pci,id=vfio{0}.{1},sysfsdev={2},bus=port{0},addr=0.{1},multifunction={3},"
+                              "enable-migration=off",
+                              port, number++, function.native(), slot.device.functions.size() > 1 ? "on" : "off"));
+    }
+    command.files.push_back({slot.node.get(), true});
+    ++port;
+  }
+  command.files.push_back({assignment.container().get(), true});
+  command.pinned_bytes = memory_bytes + kPinnedBesidesMemory;
 }
 
 // Neither device has any state to migrate, or a PCI slot.
@@ -76,6 +103,7 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
   add_images(command, settings, attachments.images);
   for (int boot_index = 0; const Disks::Disk& disk : attachments.disks) add_disk(command, disk, ++boot_index);
   command.add("-device", "virtio-rng-pci");
+  if (!settings.vfio().empty()) add_vfio_devices(command, *attachments.vfio, spec.memory_bytes());
   add_signs_of_failure(command, settings);
   if (incoming) command.add("-incoming", "defer");
   return command;

@@ -8,6 +8,7 @@
 #include "hypervisor/ipc/vm_arguments.h"
 #include "qemu/machine/disks.h"
 #include "qemu/process/launch.h"
+#include "qemu/vfio/assignment.h"
 
 namespace baton::qemu {
 
@@ -22,6 +23,7 @@ struct Attachments {
   int memory = -1;
   std::span<const ImageFile> images;
   std::span<const Disks::Disk> disks;
+  const vfio::Assignment* vfio = nullptr;
 };
 
 // The spec must have passed problem_with().

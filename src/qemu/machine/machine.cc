@@ -52,6 +52,12 @@ hypervisor::RunFolder run_folder(const hypervisor::VmArguments& arguments) {
   return hypervisor::RunFolder(arguments.run_dir / arguments.vm.value);
 }
 
+vfio::Host vfio_host(const hypervisor::VmArguments& arguments) {
+  vfio::Host host{.run_dir = arguments.run_dir, .data_dir = arguments.data_dir};
+  std::ranges::transform(arguments.vfio_devices, std::back_inserter(host.devices), vfio::from_word);
+  return host;
+}
+
 std::string threads_of(pid_t process) {
   return "/proc/" + std::to_string(process) + "/task";
 }
@@ -93,6 +99,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
       memory_(memory_for(spec_)),
       images_(arguments.image_dir, arguments.vm, spec_.qemu(), incoming),
       disks_(*images_.files()),
+      vfio_(arguments.vm, spec_.qemu(), vfio_host(arguments)),
       process_(command_line(device_port, incoming)),
       monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)),
       syncs_(process_.pid(), process_.take_sync_calls(), disks_.written().size()),
@@ -117,6 +124,7 @@ CommandLine Machine::command_line(int device_port, bool incoming) const {
   Attachments attachments{.console = console_.far_end(), .device_port = device_port, .memory = memory_.get()};
   attachments.images = *images_.files();
   attachments.disks = disks_.all();
+  attachments.vfio = &vfio_;
   for (const Nic& nic : nics_) attachments.taps.push_back(nic.tap());
   return qemu::command_line(spec_, arguments_, attachments, incoming);
 }

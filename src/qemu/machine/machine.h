@@ -16,6 +16,7 @@
 #include "qemu/network/nic.h"
 #include "qemu/process/launch.h"
 #include "qemu/process/throttle.h"
+#include "qemu/vfio/assignment.h"
 
 namespace baton::qemu {
 
@@ -117,6 +118,7 @@ class Machine {
   Descriptor memory_;
   Images images_;
   Disks disks_;
+  vfio::Assignment vfio_;
   Process process_;
   Monitor monitor_;
   SyncRelay syncs_;

@@ -14,6 +14,7 @@
 #include <cstring>
 
 #include "base/system_error.h"
+#include "base/units.h"
 #include "hypervisor/ipc/channel.h"
 #include "hypervisor/ipc/spawn.h"
 #include "qemu/process/diverted_syncs.h"
@@ -38,6 +39,19 @@ std::filesystem::path find_qemu() {
     if (::access(program.c_str(), X_OK) == 0) return program;
   }
   throw std::runtime_error(advice_to_install());
+}
+
+// The agent's hard limit may be infinite, for the guests that need it. No QEMU keeps that.
+rlimit limit_on_pinning(uint64_t needed) {
+  rlimit own{};
+  BATON_CHECK(::getrlimit(RLIMIT_MEMLOCK, &own) == 0);
+  if (needed > own.rlim_max) {
+    throw std::runtime_error(fmt::format(
+        "its VFIO devices may pin {}, and the agent's limit is {}; set LimitMEMLOCK=8M:infinity in the agent's unit",
+        to_string(Bytes{needed}), to_string(Bytes{own.rlim_max})));
+  }
+  const rlim_t most = needed > 0 ? needed : own.rlim_cur;
+  return {most, most};
 }
 
 [[noreturn]] void become_qemu(pid_t parent, const char* program, const std::vector<char*>& argv,
@@ -84,11 +98,13 @@ Process::Process(CommandLine command) : names_(command.names) {
 
   const std::filesystem::path program = find_qemu();
   Confinement confinement(program, command.files);
+  const rlimit pinning = limit_on_pinning(command.pinned_bytes);
   auto [handover, their_handover] = hypervisor::socket_pair();
   const pid_t parent = ::getpid();
   pid_ = ::fork();
   if (pid_ < 0) throw_system_error("cannot start QEMU");
   if (pid_ == 0) {
+    if (::setrlimit(RLIMIT_MEMLOCK, &pinning) != 0) ::_exit(1);
     become_qemu(parent, program.c_str(), argv, command.descriptors, their_errors.get(), their_handover.get(),
                 confinement);
   }

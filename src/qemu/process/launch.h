@@ -18,6 +18,8 @@ struct CommandLine {
   std::vector<Confinement::File> files;
   // By a path among the words: what people know that file as.
   std::map<std::string, std::string> names;
+  // How much memory its VFIO devices may pin for their DMA.
+  uint64_t pinned_bytes = 0;
 
   void add(std::string flag, std::string value) { words.insert(words.end(), {std::move(flag), std::move(value)}); }
   // Has QEMU inherit it, and returns its number.

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "hypervisor/backends.h"
+#include "qemu/settings/vfio.h"
 
 namespace baton::qemu {
 namespace {
@@ -87,7 +88,13 @@ uint32_t vcpus_of(const v1::QemuSettings& settings) {
 }
 
 std::string machine_type_of(const v1::QemuSettings& settings) {
-  return settings.machine_type().empty() ? kDefaultMachineType : settings.machine_type();
+  std::string type = settings.machine_type();
+  if (!settings.vfio().empty() && type.ends_with(kVfioMachine)) type.resize(type.size() - kVfioMachine.size());
+  return type.empty() ? kDefaultMachineType : type;
+}
+
+void mark_machine_type(v1::QemuSettings& settings) {
+  if (!settings.vfio().empty()) settings.set_machine_type(machine_type_of(settings).append(kVfioMachine));
 }
 
 std::string cpu_model_of(const v1::QemuSettings& settings) {
@@ -135,8 +142,10 @@ std::string problem_with(const v1::VmSpec& spec) {
   for (const std::string& name : {machine_type_of(settings), cpu_model_of(settings)}) {
     if (!is_valid_name(name)) return fmt::format("\"{}\" is not a machine type or CPU model; give no options", name);
   }
-  const std::string problem = problem_with_images(settings);
-  return problem.empty() ? problem_with_nics(settings) : problem;
+  for (const auto check : {problem_with_images, problem_with_nics, problem_with_vfio}) {
+    if (std::string problem = check(settings); !problem.empty()) return problem;
+  }
+  return "";
 }
 
 }  // namespace baton::qemu

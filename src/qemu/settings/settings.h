@@ -29,7 +29,10 @@ std::string hardware_feature(uint32_t version);
 using Mac = std::array<uint8_t, 6>;
 
 uint32_t vcpus_of(const v1::QemuSettings& settings);
+// As QEMU knows it.
 std::string machine_type_of(const v1::QemuSettings& settings);
+// For a new guest: see kVfioMachine.
+void mark_machine_type(v1::QemuSettings& settings);
 std::string cpu_model_of(const v1::QemuSettings& settings);
 Mac mac_of(const VmName& vm, const v1::QemuSettings& settings, int nic);
 std::string to_string(const Mac& mac);

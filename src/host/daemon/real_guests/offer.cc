@@ -19,6 +19,7 @@ void RealGuests::add_to(CLI::App& app) {
   settings::add_list(app, "--bridge", bridges, "The bridges that real guests may have NICs on",
                      settings::problem_with_name)
       ->needs(qemu);
+  vfio.add_to(app, qemu);
 }
 
 void RealGuests::offer(const std::filesystem::path& storage_dir, v1::HostSpec& spec,
@@ -38,6 +39,7 @@ void RealGuests::offer(const std::filesystem::path& storage_dir, v1::HostSpec& s
   std::vector<std::string>& flags = options.flags[hypervisor::kQemuBackend];
   flags = {"--image-dir", storage_dir / qemu::kImageFolder};
   for (const std::string& feature : abilities.features) flags.push_back("--feature=" + feature);
+  vfio.offer(options.run_dir, spec, flags);
 } catch (const std::exception& error) {
   log::warning("this host cannot run real guests", {{"why", error.what()}});
 }

@@ -6,6 +6,7 @@
 
 #include "baton/v1/api.pb.h"
 #include "host/daemon/real_guests/network_levels.h"
+#include "host/daemon/real_guests/vfio_devices.h"
 #include "hypervisor/client/process_hypervisor.h"
 
 namespace baton::host {
@@ -14,6 +15,7 @@ struct RealGuests {
   // Empty if the host is to offer none.
   std::string accelerator;
   std::vector<std::string> bridges;
+  VfioDevices vfio;
   // Once it has offered them.
   NetworkLevels levels;
 
