@@ -12,3 +12,5 @@ target_compile_definitions(qemu_test PRIVATE BATON_QEMU_PROGRAM="$<TARGET_FILE:b
 add_dependencies(qemu_test baton-qemu)
 string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)
 target_compile_definitions(qemu_test PRIVATE BATON_SANITIZED=${sanitized})
+
+baton_test(vfio_test SOURCES vfio/assignment_test.cc vfio/inventory_test.cc USES baton_qemu)

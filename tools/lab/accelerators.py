@@ -1,6 +1,7 @@
 """The test accelerator (accelerator/), which hosts with Debian 13 have, and its own small guest."""
 
 import json
+import re
 import socket
 import uuid
 
@@ -45,3 +46,23 @@ def ask_guest(host: str) -> tuple[int, int] | None:
     except (OSError, ValueError):
         return None
     return errors, devices
+
+
+def ask_batons_guest(host: str, name: str) -> tuple[int, int, int] | None:
+    """The same of one that Baton runs, after the number of rounds in which it has used them since it booted."""
+    said = on(host, f"printf '?' | baton vm console {name} --run-dir /run/baton-host", check=False).stdout
+    answers = re.findall(r"([0-9a-f]{8}) ([0-9a-f]{8}) ([0-9a-f]{8})", said)
+    if not answers:
+        return None
+    rounds, errors, devices = (int(word, 16) for word in answers[-1])
+    return rounds, errors, devices
+
+
+def devices_of(host: str, name: str) -> list[str]:
+    """The UUIDs or PCI addresses that the guest's QEMU has, in the order of its slots."""
+    words = on(host, f"cat /proc/{qemu_of(host, name)}/cmdline").stdout
+    return re.findall(r"sysfsdev=[^,]*/([^,/]+)", words)
+
+
+def qemu_of(host: str, name: str) -> int:
+    return int(on(host, f"pgrep -f '^qemu-system.* guest={name},'").stdout)

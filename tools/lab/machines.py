@@ -16,6 +16,7 @@ SERVER = "nfs"
 NUMBERS = {SERVER: 9, "host-0": 10, "host-1": 11, "host-2": 12}
 # Guests have a segment of their own. This is the address of their clients.
 CLIENT = "198.51.100.1"
+CARD = ("0000:00:10.0", "0000:00:10.1")
 TIME_TO_BOOT_S = 600
 
 
@@ -82,16 +83,34 @@ def has_reset_by_itself(machine: str) -> bool:
     return console.exists() and console.read_bytes().count(b"] Linux version ") > len(boots.read_text())
 
 
+def fit_card(host: str) -> None:
+    """From its next power-on the host has an IOMMU, and a PCI card at CARD. That has two functions in one IOMMU group: a
+    NIC on the guests' network, and a source of random numbers."""
+    run("ip", "tuntap", "add", f"{host}-card", "mode", "tap")
+    run("ip", "link", "set", f"{host}-card", "master", "net1", "up")
+    (RUN / f"{host}.card").touch()
+
+
+def card_flags(host: str) -> list[str]:
+    if not (RUN / f"{host}.card").exists():
+        return []
+    behind_iommu = "disable-legacy=on,iommu_platform=on"
+    return f"""-device intel-iommu -netdev tap,id=card,ifname={host}-card,script=no,downscript=no
+        -device virtio-net-pci,netdev=card,mac=02:00:00:00:02:{NUMBERS[host]:02x},romfile=,addr=10.0,multifunction=on,{behind_iommu}
+        -device virtio-rng-pci,addr=10.1,{behind_iommu}""".split()
+
+
 def power_on(machine: str) -> None:
     if emulator_of(machine):
         return
     is_host, image = machine in HOSTS, image_of(machine)
     # Without tsc=reliable, Linux falls back to the HPET.
     words = "root=/dev/vda rw console=ttyS0 net.ifnames=0 mitigations=off tsc=reliable no_timer_check"
-    words += f" systemd.hostname={machine} ip={address(machine)}:::255.255.255.0::eth0:off"
+    words += f" intel_iommu=on systemd.hostname={machine} ip={address(machine)}:::255.255.255.0::eth0:off"
     flags = f"""-name {machine} -nodefaults -display none -machine q35 -accel tcg,thread=multi -cpu EPYC,+svm,+npt
         -smp {2 if is_host else 1} -m {"2G" if is_host else "1G"} -uuid {uuid.uuid5(uuid.NAMESPACE_DNS, machine)}
-        -device virtio-rng-pci -serial chardev:console""".split()
+        -serial chardev:console""".split()
+    flags += [*card_flags(machine), "-device", "virtio-rng-pci"]
     for nic in range(2 if is_host else 1):
         flags += ["-netdev", f"tap,id=n{nic},ifname={machine}-{nic},script=no,downscript=no"]
         flags += ["-device", f"virtio-net-pci,netdev=n{nic},mac=02:00:00:00:{nic:02x}:{NUMBERS[machine]:02x},romfile="]

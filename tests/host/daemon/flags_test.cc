@@ -36,6 +36,25 @@ TEST(HostFlags, DescribeTheHost) {
   EXPECT_THAT(settings.peers.versions, ElementsAre(1));
 }
 
+TEST(HostFlags, NameVfioDevicesByModel) {
+  const std::string qemu = "--insecure --qemu auto ";
+  const auto models = parse(qemu + "--vfio-tag gpu=v2 --vfio gpu=3B:00.0,gpu=0000:5e:00.0 --mdev v=0000:af:00.0/t-1/4")
+                          .real_guests.vfio.settings.models();
+  EXPECT_THAT(models.at("gpu").addresses, ElementsAre("0000:3b:00.0", "0000:5e:00.0"));
+  EXPECT_EQ(models.at("gpu").tag, "v2");
+  EXPECT_EQ(models.at("v").mediated.at(0).count, 4);
+  expect_refusal("--insecure --vfio gpu=3b:00.0", "requires --qemu");
+  for (const char* item : {"gpu", "3b:00.0", "=3b:00.0", "gpu=3b:00", "gpu=../3b:00.0", "gpu=3b:00.0,5e:00.0"})
+    expect_refusal(qemu + "--vfio " + item, "is not a model and a PCI address");
+  for (const char* item : {"v=card/type", "v=../type/1", "v=card//1", "v=card/type/-1", "v=card/type/1/2"})
+    expect_refusal(qemu + "--mdev " + item, "is not a model, a parent, a type and a count");
+  expect_refusal(qemu + "--mdev v=card/type/0", "a count from 1 to 256");
+  expect_refusal(qemu + "--mdev v=card/type/1,w=card/type/2", "that model v has");
+  expect_refusal(qemu + "--vfio a=3b:00.0,b=0000:3B:00.0", "that model a has");
+  expect_refusal(qemu + "--vfio a=3b:00.0 --vfio-tag b=v1", "a model that has no devices");
+  expect_refusal(qemu + "--vfio a=3b:00.0 --vfio-tag a=v1,a=v2", "a second tag");
+}
+
 TEST(HostFlags, ReadListsAsPeopleWriteThem) {
   using ::testing::Pair;
   using ::testing::UnorderedElementsAre;
