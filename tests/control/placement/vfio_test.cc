@@ -125,7 +125,7 @@ TEST_F(VfioTest, AStoppedGuestKeepsItsDevicesAndMovesToAHostThatHasEnough) {
   ASSERT_EQ(create("vm", gpus(2), "a"), "");
   ASSERT_TRUE(call(&Api::stop_vm, named("vm") + "force: true" + etag_of_vm("vm")).ok());
   wait(100ms);
-  host("a").change("vm", cluster::Change::POWER_OFF);
+  host("a").change("vm", cluster::Change::POWERED_OFF);
   wait(1s);
   EXPECT_THAT(call(&Api::get_vm, named("vm"))->blockers(), IsEmpty());
   EXPECT_EQ(used_on("a"), 2);
