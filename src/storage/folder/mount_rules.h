@@ -3,6 +3,7 @@
 // One host can tell these by itself. What only two can tell is left to mount_check.h.
 #pragma once
 
+#include <cstdint>
 #include <istream>
 #include <set>
 #include <string>

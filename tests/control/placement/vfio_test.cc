@@ -1,4 +1,6 @@
 // Guests with real devices go only where enough are free, and do not move while they run.
+#include <fmt/core.h>
+
 #include "qemu/settings/settings.h"
 #include "tests/control/rig.h"
 
