@@ -17,7 +17,9 @@ def run(*command, **options):
 
 def settings_of(root, service):
     unit = configparser.ConfigParser()
-    unit.read(root / f"lib/systemd/system/baton-{service}.service")
+    text = (root / f"lib/systemd/system/baton-{service}.service").read_text()
+    # Only this key may come twice.
+    unit.read_string(re.sub(r"(?s)(\nExecStartPre=.*)\nExecStartPre=", r"\1\nSecondExecStartPre=", text))
     return unit["Service"]
 
 
@@ -62,6 +64,12 @@ def test_restarting_the_agent_spares_its_vms_and_their_sockets(root):
     service = settings_of(root, "host")
     assert (service["KillMode"], service["RuntimeDirectoryPreserve"]) == ("process", "yes")
     assert f'run-dir = "/run/{service["RuntimeDirectory"]}"' in (root / "etc/baton/host.toml").read_text()
+
+
+def test_vfio_devices_are_prepared_as_root_from_the_agents_own_settings_and_for_its_user(root):
+    agent = settings_of(root, "host")
+    assert agent["SecondExecStartPre"] == f"-+{agent['ExecStart']} --prepare-vfio {agent['User']}"
+    assert agent["LimitMEMLOCK"] == "8M:infinity"
 
 
 def test_the_agents_unit_lets_it_read_its_interfaces_counters(root):

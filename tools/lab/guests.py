@@ -63,6 +63,13 @@ def show(noun: str, name: str) -> Any:
     return json.loads(baton(noun, "show", name, "--json").stdout)
 
 
+def restart_agent(host: str, command: str = "systemctl restart baton-host") -> None:
+    """Returns once the next one has attached."""
+    run = show("host", host)["run"]
+    on(host, command)
+    until(f"{host} has a new agent", lambda: bool(show("host", host)["run"] != run), 120)
+
+
 def events_about(name: str) -> list[str]:
     return [line for line in baton("events").stdout.splitlines() if name in line]
 

@@ -1,6 +1,7 @@
 // Which of its devices a host gives to guests, and under which models' names.
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <string>
 #include <vector>

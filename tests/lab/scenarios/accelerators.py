@@ -2,10 +2,12 @@
 their agent restarts, are refused a live migration, have the same ones after their host has rebooted, and restart with
 another host's once theirs has lost its power."""
 
+from typing import Any
+
 from lab.accelerators import ask_batons_guest, devices_of
 from lab.cluster import AS_AGENT, IMAGES, await_hosts, baton, configure, give_outlets
-from lab.commands import each, until
-from lab.guests import show
+from lab.commands import Done, each, until
+from lab.guests import restart_agent, show
 from lab.machines import HOSTS, await_boot, on, power_off, power_on
 from lab.scenario import check, gist, say
 
@@ -17,15 +19,16 @@ GUESTS = {"large": 9, "small": 2}
 def offer(host: str, count: int) -> None:
     configure(host, "mdev", f'["accel=accel/accel-test/{count}"]')
     configure(host, "vfio-tag", '["accel=lab-1"]')
-    on(host, "sync; systemctl restart baton-host")
-    until(f"{host} offers {count}", lambda: [model["count"] for model in models_of(host)] == [count], 120)
+    on(host, "sync")
+    restart_agent(host)
+    assert [model["count"] for model in models_of(host)] == [count], models_of(host)
 
 
-def models_of(host: str) -> list[dict]:
+def models_of(host: str) -> Any:
     return show("host", host)["spec"].get("vfio_models", [])
 
 
-def create(name: str, count: int):
+def create(name: str, count: int) -> Done:
     flags = f"--kernel accelerated --memory 32MiB --vfio accel={count} --on host-0".split()
     return baton("vm", "create", name, *flags, check=False)
 
@@ -33,7 +36,7 @@ def create(name: str, count: int):
 def rounds_after(earlier: int, name: str, host: str) -> int:
     """Waits until the guest has used its devices more, and has found no error."""
 
-    def newer():
+    def newer() -> tuple[int, int, int] | None:
         answer = ask_batons_guest(host, name)
         return answer if answer and answer[0] > earlier else None
 
@@ -62,9 +65,7 @@ def main() -> None:
     rounds = {name: rounds_after(0, name, "host-0") for name in GUESTS}
     devices = held()
 
-    run = show("host", "host-0")["run"]
-    on("host-0", "systemctl kill --kill-whom=main -s KILL baton-host")
-    until("the agent is back", lambda: show("host", "host-0")["run"] != run, 120)
+    restart_agent("host-0", "systemctl kill --kill-whom=main -s KILL baton-host")
     assert models_of("host-0") == offers and held() == devices
     assert "too few free devices" in create("extra", 2).stdout
     assert create("extra", 1).returncode == 0
@@ -92,7 +93,7 @@ def main() -> None:
     power_off("host-0")
     until("both have left", lambda: all(show("vm", name)["host"] != "host-0" for name in GUESTS), 400)
     rounds_after(0, "large", "host-2")
-    rounds_after(0, "small", "host-1")
+    rounds["small"] = rounds_after(0, "small", "host-1")
 
     # The settings no longer name the second of the guest's two, which stays until it is free.
     offer("host-1", 1)
@@ -100,7 +101,7 @@ def main() -> None:
         "2",
         "1",
     ]
-    rounds_after(ask_batons_guest("host-1", "small")[0], "small", "host-1")
+    rounds_after(rounds["small"], "small", "host-1")
 
 
 check(main)

@@ -2,24 +2,24 @@
 request takes DMA and an interrupt. It is offered only once its whole IOMMU group is bound, and the guest's QEMU gets no
 more than it needs."""
 
+from typing import Any
+
 from lab.accelerators import devices_of, qemu_of
 from lab.cluster import await_hosts, baton, configure
 from lab.commands import until
-from lab.guests import ask, boot_id, kernel_words, show
+from lab.guests import ask, boot_id, kernel_words, restart_agent, show
 from lab.machines import CARD, await_boot, fit_card, on, power_off, power_on
 from lab.scenario import check, say
 
 HOST = "host-0"
 
 
-def bind_and_restart(function: str) -> dict:
+def bind_and_restart(function: str) -> Any:
     """Returns what the host then says of the card."""
-    run = show("host", HOST)["run"]
     script = f"""modprobe -a vfio-pci vfio_iommu_type1; cd /sys/bus/pci/devices/{function}
-        echo vfio-pci >driver_override; echo {function} >driver/unbind; echo {function} >/sys/bus/pci/drivers_probe
-        systemctl restart baton-host"""
+        echo vfio-pci >driver_override; echo {function} >driver/unbind; echo {function} >/sys/bus/pci/drivers_probe"""
     on(HOST, script)
-    until("the agent is back", lambda: show("host", HOST)["run"] != run, 120)
+    restart_agent(HOST)
     [model] = show("host", HOST)["spec"]["vfio_models"]
     say(model)
     return model
@@ -50,7 +50,7 @@ def main() -> None:
     say(pinned_kib, "KiB are pinned, of", limits)
     assert pinned_kib >= 127 << 10 and limits == [str((1024 + 128) << 20)] * 2
 
-    on(HOST, "systemctl restart baton-host")
+    restart_agent(HOST)
     assert boot_id(40) == boot and ask(40, "audit", 120) == "ok 0 0 0"
     baton("vm", "restart", "web")
     until("the guest has booted again", lambda: boot_id(40) != boot, 300)

@@ -97,7 +97,7 @@ TEST_F(VfioInventory, OnlyBatonsOwnMediatedDevicesCount) {
   add_type("0000:3b:00.0", "nvidia-222");
   const std::vector<std::string> uuids = settings.models().at("vgpu").mediated.at(0).uuids();
   // Hosts have made devices under these names, so they never change.
-  EXPECT_EQ(uuids.at(1), "UUID");
+  EXPECT_EQ(uuids.at(1), "ba70ba70-ba70-8a70-8001-81a5786966ea");
   add_mediated(uuids[0], "10");
   add_mediated(uuids[2], "11");
   add_mediated("83b8f4f2-509f-382f-3c1e-e6bfe0fa1001", "12");
