@@ -12,7 +12,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A rollback revives a corrected adoption | Impossible | The correction is a change since the backup. Claims prevent the double run |
 | An unseen rollback starts an old journal | Fixed by a refusal | [Marks](marking-before-confirming.md) |
 | A second unseen rollback brings back a journal that is long enough | Open; no fix built | [A mark holds only a length](marking-before-confirming.md#what-is-left) |
-| A restart after a fence takes a copied storage for the original | Open; no fix built | [A copy has the same id](which-storage.md#what-an-id-cannot-tell) |
+| A restart after a fence takes a copied storage for the original | Fixed, if a host that has the original is up as the agent starts | [Another host looks for its run](which-storage.md#what-an-id-cannot-tell) |
 | A used-up quota gives a guest I/O errors | Open; no fix built | [QEMU knows only `ENOSPC`](bugs/used-up-quota-fails-writes.md) |
 | With repeated epochs, a hidden paused copy resumes | Fixed; older processes are [refused](retiring-old-programs.md) | [First tokens](bugs/hidden-paused-copy-resumes.md) |
 | Zeros pass for the torn end of a lone member's log | Fixed | [Within the log](bugs/store-of-one-cuts-its-log.md), and [at its end](bugs/zeros-end-a-lone-members-log.md) |

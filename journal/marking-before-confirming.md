@@ -41,16 +41,20 @@ One client wrote 500 times to one guest, on a local cluster whose storage is ext
 The clients of `drain-2000` write 1,070 times a second, so that comes to a fifth of a core, before the entries that are no longer marked. The drain itself has not been timed.
 Growing a file costs little more than overwriting it: a write and a sync took 72 to 117 µs of processor time against 60 to 96.
 
-## What is left
+## A second rollback
 
-A mark says how long a journal is, and not what it holds. So a store that goes back unnoticed twice, the second time to the disk that it first left, can bring a journal that is long enough
-but ends with other writes, which had been stored and never confirmed. `SecondRollback.StartsNoJournalThatEndsWithOtherWrites` shows it, and is expected to fail. No fix was built.
+A mark says how long a journal is, and not what it holds. So a store that went back unnoticed twice, the second time to the disk that it first left, could bring a journal that was long enough
+but ended with other writes, which had been stored and never confirmed (`SecondRollback.StartsNoJournalThatEndsWithOtherWrites`). Such a fork begins only where a process starts from a journal.
 
-| Option | Why not yet |
+| Option | Verdict |
 | --- | --- |
-| Refuse a start if the newest claim has an epoch that the record lacks | Epochs repeat on the two disks, so it misses some. It would also refuse after a rollback that lost no write |
-| Write a digest of the entry at the mark's end | Compaction replaces the entries, and the agent cannot read them, so a start may have nothing to compare |
-| Keep in the record the token of the process that wrote last, and give each process a mark | The likely fix. It needs a new field, and a rule for records of 0.3.0 |
+| Refuse a start if the newest claim has an epoch that the record lacks | No. Epochs repeat on the two disks, and it would refuse after a rollback that lost no write |
+| Write a digest of the entry at the mark's end | No. Compaction replaces the entries, and the agent cannot read them |
+| Put the writer's claim number in each entry | No. An append that is repeated under a new agent would be marked with a higher number than the stored entry has, and the right journal refused |
+| Put the claim number of each start in the record, and mark that too | Chosen. Claim numbers never repeat, whatever the store does, and the record goes back together with the journal |
+
+A VM that has never started again has branch 0, and pays nothing. Any other pays one more call for each host that it visits. Its first write after a start waits until the store has the report of that start.
+The number is missed if the agent dies between the start and that report, and the next reports before it has read the claim. Only a second rollback after that would show it.
 
 ## What changed in the tests
 

@@ -31,14 +31,18 @@ therefore has its hosts look again whenever it sees an id for the first time. An
 
 A copy of the folder has the same id, and an agent of 0.3.0 reports none. For a live migration one rule covers both, and any mount that hides new names too:
 **the destination gives no turn until it has read the claim that names it.** It used to read that after the grant, so the read is only moved out of the pause.
-A restart after a fence has no such proof, so a copy, or a second storage beside an agent of 0.3.0, can still be taken for the original. The manual says so.
-`test_no_vm_restarts_on_a_host_that_has_a_copy_of_its_storage` shows it, and is expected to fail. No fix was built.
+A restart after a fence has no such proof (`test_no_vm_restarts_on_a_host_that_has_a_copy_of_its_storage`), so each run of an agent is checked as it starts.
 
-| Option | Why not yet |
+| Option | Verdict |
 | --- | --- |
-| Require the claim of the record's epoch | A copy that was made while the VM ran has it, and a storage that was replaced does not |
-| Add the inode number of `storage-id` to the id | A snapshot keeps it, and some FUSE mounts give each host its own |
-| Before a restart, the host reads a file that another host has just written | The likely fix. It needs a new message, and another host of that storage that is up |
+| Require the claim of the record's epoch | No. A copy that was made while the VM ran has it, and a storage that was replaced does not |
+| Add the inode number or change time of `storage-id` to the id | No. A snapshot keeps both, and some FUSE mounts give each host its own |
+| Before a restart, the host reads a file that another has just written | No. The VM's host is dead by then, so of two that disagree nothing says which has the original |
+| As an agent starts, another host with its id reads its registration | Chosen. The hosts that were there first decide. It costs one read for each run, and no write |
+
+The host stays `unconfirmed` until the answer, since a VM that is waiting for room would otherwise go there at once. Up to three hosts are asked, a second apart.
+If none answers, the host keeps its last verdict, and a late answer still counts: to wait for ever would keep a zone from restarting its VMs after a power cut.
+That leaves a copy that is first mounted while every host of the original is down, or under an agent that goes on running, and a second storage beside an agent of 0.3.0.
 
 An independent test found that an empty host stayed in the wrong pool after its mount was repaired: it makes no call, and no VM is sent to it. Once a controller has seen
 two storages, it asks each empty host to look again every 10 s. A cluster with one storage pays nothing.

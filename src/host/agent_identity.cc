@@ -92,11 +92,13 @@ void Agent::report_storage() {
   const std::string& trouble = registry_.error().empty() ? mount.refusal() : registry_.error();
   if (std::exchange(noted_storage_error_, trouble) != trouble && !trouble.empty())
     ports_.observer.on_note({}, "storage_unusable", trouble);
-  if (!mount.found()) return;
+  // Another host is to look for this run's registration, so that comes first.
+  if (!mount.found() || (!registry_.registered() && trouble.empty())) return;
   if (const std::string found = mount.found()->SerializeAsString(); std::exchange(known_storage_, found) == found)
     return;
   cluster::HostMessage message;
   *message.mutable_storage_found() = *mount.found();
+  message.set_registration(registry_.registration());
   session_.send(std::move(message));
 }
 

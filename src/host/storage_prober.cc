@@ -32,6 +32,22 @@ void StorageProber::probe(const cluster::StorageProbe& question, const v1::VmSpe
                                   lifetime_.guard(std::move(on_result)));
 }
 
+void StorageProber::look_for_run(const cluster::StorageProbe& question) {
+  if (!registry_.error().empty()) return answer(question, registry_.error());
+  if (!registry_.registered() || !is_valid_name(question.run().host())) return;
+  const std::string path = storage::numbered(storage::runs_folder(question.run().host()), question.registration());
+  if (reading_.size() == kMostReads || !reading_.insert(path).second) return;
+  auto on_result = [this, reply = question, path](const storage::Result& result) mutable {
+    reading_.erase(path);
+    claims::Runs runs;
+    const bool lists_others = storage::from_text(result.content, runs) &&
+                              std::ranges::count(runs.open(), reply.run().run(), &claims::Runs::Run::run) == 0;
+    reply.set_run_is_missing(result.status == storage::Result::Status::kAbsent || lists_others);
+    answer(reply, result.error);
+  };
+  registry_.storage().read(path, lifetime_.guard(std::move(on_result)));
+}
+
 void StorageProber::go_on(const cluster::StorageProbe& question, const std::string& error,
                           std::vector<std::string> images) {
   if (!error.empty() || images.empty()) {

@@ -18,6 +18,8 @@ class StorageProber {
   // The answer rests on a read that began after the question came. It may not come, so the controller asks again.
   // `spec` is empty unless this host has the VM.
   void probe(const cluster::StorageProbe& question, const v1::VmSpec& spec);
+  // Whether this host sees another's registration, which shows that the two have one storage.
+  void look_for_run(const cluster::StorageProbe& question);
   void on_inspected(const VmName& vm, const vm::Event& event);
 
  private:
@@ -27,7 +29,7 @@ class StorageProber {
   storage::Registry& registry_;
   std::function<void(cluster::HostMessage)> send_;
   Inspect inspect_process_;
-  // The VMs whose folders are being read. Reads of a mount that hangs must not pile up.
+  // The VMs whose folders are being read, and the files of runs. Reads of a mount that hangs must not pile up.
   std::set<std::string> reading_;
   // By VM: the question that awaits its process, and how often it has come.
   std::map<std::string, std::pair<cluster::StorageProbe, int>> inspecting_;

@@ -81,6 +81,8 @@ class Claimant {
   // The newest claim names the process, as far as this host knows: with or without another; alone; with that one.
   bool holds() const { return process_ && names(*process_); }
   bool holds_alone() const { return holds() && newest_.holders_size() == 1 && !unconfirmed_; }
+  // For a process that starts under the newest claim: see journal_mark.h.
+  uint64_t journal_branch() const { return number_ > 0 ? number_ - 1 : 0; }
   bool may_start() const { return holds_alone() && disks_to_check_.empty(); }
   bool shares_with(const claims::Holder& destination) const;
   // Null until kReceive is met.

@@ -24,31 +24,41 @@ std::string mark_text(uint64_t length) {
 
 // An operator who accepts an old journal gives the record a new lineage, and so a new mark.
 MarkFiles::MarkFiles(const VmName& vm, const cluster::VmRecord& record)
-    : old_mark(fmt::format("{}/journal-{}-{}", claims_folder(vm), record.lineage(), record.journal())),
+    : branch(record.journal_branch()),
+      old_mark(fmt::format("{}/journal-{}-{}", claims_folder(vm), record.lineage(), record.journal())),
       superseded(superseded_file(vm, record.lineage())) {
   mark = old_mark + "-confirmed";
+  branch_mark = old_mark + "-branch";
   for (const uint64_t earlier : record.backed_up().lineages()) to_supersede.push_back(superseded_file(vm, earlier));
 }
 
 void mark_for_start(Storage& storage, const MarkFiles& files, uint64_t length, Storage::Done done) {
-  const auto on_old_mark = [&storage, file = files.mark, length, done](const Result& result) {
+  const Result lacks_writes{.status = Status::kOk, .number = UINT64_MAX};
+  const auto on_branch = [=, &storage](const Result& result) {
+    if (result.status == Status::kFailed) return done(result);
+    if (result.number > files.branch) return done(lacks_writes);
+    storage.extend(files.mark, length, done);
+  };
+  const auto on_old_mark = [=, &storage](const Result& result) {
     if (result.status == Status::kFailed) return done(result);
     claims::JournalMark old;
-    if (from_text(result.content, old) && old.length() > length)
-      return done({.status = Status::kOk, .number = old.length()});
-    storage.extend(file, length, done);
+    if (from_text(result.content, old) && old.length() > length) return done(lacks_writes);
+    // An empty journal is the beginning of every branch.
+    if (length == 0) return storage.extend(files.mark, length, done);
+    storage.extend(files.branch_mark, files.branch, on_branch);
   };
-  storage.read(files.superseded, [&storage, file = files.old_mark, on_old_mark, done](const Result& result) {
+  storage.read(files.superseded, [=, &storage](const Result& result) {
     if (result.status == Status::kFailed) return done(result);
-    if (result.status == Status::kOk) return done({.status = Status::kOk, .number = UINT64_MAX});
-    storage.read(file, on_old_mark);
+    if (result.status == Status::kOk) return done(lacks_writes);
+    storage.read(files.old_mark, on_old_mark);
   });
 }
 
 void JournalMark::aim_at(MarkFiles files, uint64_t length) {
+  files_.branch = files.branch;
   if (files.mark != files_.mark) {
     files_ = std::move(files);
-    marked_ = 0;
+    marked_ = marked_branch_ = 0;
   }
   wanted_ = length;
 }
@@ -82,8 +92,8 @@ void JournalMark::call() {
     // The agent may destroy this object, so it is given a copy of the name.
     registry_.listener().on_claim_news(VmName{vm_.value});
   });
-  if (files_.to_supersede.empty()) return registry_.storage().extend(next_file(), wanted_, std::move(done));
-  registry_.storage().create(next_file(), mark_text(wanted_), std::move(done));
+  if (!files_.to_supersede.empty()) return registry_.storage().create(next_file(), mark_text(wanted_), std::move(done));
+  registry_.storage().extend(next_file(), has_branch() ? wanted_ : files_.branch, std::move(done));
 }
 
 void JournalMark::on_answer(const Result& result) {
@@ -91,7 +101,7 @@ void JournalMark::on_answer(const Result& result) {
     obstacle_ = storage_obstacle(result.error);
     retry_.on_failure();
   } else if (files_.to_supersede.empty()) {
-    marked_ = result.number;
+    (has_branch() ? marked_ : marked_branch_) = result.number;
   } else {
     files_.to_supersede.pop_back();
   }

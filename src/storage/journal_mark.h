@@ -3,7 +3,11 @@
 //
 // A store that is rolled back brings back a shorter journal, and no voter need have seen the difference. So a guest
 // confirms a write only once its mark is synced, and no process starts from a journal that is shorter than its mark.
-// A size never falls, so a call that lands late, from any host, does no harm. See journal/marking-before-confirming.md.
+// A size never falls, so a call that lands late, from any host, does no harm.
+//
+// A store that goes back twice can bring a journal that is long enough, and ends with writes that were never confirmed.
+// So each start from a journal begins a branch, numbered by its claim, and a second file's size is the latest branch
+// that has confirmed a write. No process starts from an earlier one. See journal/marking-before-confirming.md.
 #pragma once
 
 #include "baton/record.pb.h"
@@ -17,6 +21,9 @@ struct MarkFiles {
   MarkFiles(const VmName& vm, const cluster::VmRecord& record);
 
   std::string mark;
+  // The file that must have at least the record's branch as its size.
+  std::string branch_mark;
+  uint64_t branch = 0;
   // The same as a claims::JournalMark, which versions up to 0.3.0 wrote.
   std::string old_mark;
   // It exists once a later lineage of the VM has confirmed a write, which every journal of this one lacks.
@@ -40,13 +47,17 @@ class JournalMark {
   // Call after any event, and at the time that it returns.
   Time advance(Time now);
 
-  bool is_reached() const { return wanted_ == 0 || (files_.to_supersede.empty() && marked_ >= wanted_); }
+  bool is_reached() const {
+    return wanted_ == 0 || (files_.to_supersede.empty() && has_branch() && marked_ >= wanted_);
+  }
   // Its `why` is empty unless the storage has failed or is slow.
   const cluster::ClaimObstacle& obstacle() const { return obstacle_; }
 
  private:
+  bool has_branch() const { return marked_branch_ >= files_.branch; }
   const std::string& next_file() const {
-    return files_.to_supersede.empty() ? files_.mark : files_.to_supersede.back();
+    if (!files_.to_supersede.empty()) return files_.to_supersede.back();
+    return has_branch() ? files_.mark : files_.branch_mark;
   }
   void call();
   void on_answer(const Result& result);
@@ -57,6 +68,7 @@ class JournalMark {
   MarkFiles files_;
   uint64_t wanted_ = 0;
   uint64_t marked_ = 0;
+  uint64_t marked_branch_ = 0;
 
   bool calling_ = false;
   Time slow_at_ = kNever;

@@ -45,6 +45,8 @@ class Registry {
   Time advance(Time now);
   bool has_begun() const { return run_.run() != 0; }
   bool registered() const { return registered_; }
+  // The number of the file that first listed this run, or 0.
+  uint64_t registration() const { return registered_ ? run_.registration() : 0; }
   // An adopted process has ended that a claim may name by an earlier run's token.
   void drop_adopted(const VmName& vm);
   // The controllers take this machine to have had that name before.

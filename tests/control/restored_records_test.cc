@@ -19,7 +19,7 @@ using cluster::VmRecord;
 // The planner ends the migration without acting on it.
 constexpr char kKept[] = R"(
   name: 'vm' id: 7 spec { memory_bytes: 4096 } policy { priority: 1 } notice_from: 1 adoption: 1 deleting: true
-  migration: 'm')";
+  migration: 'm' journal_branch: 2)";
 // These are about one process, attempt or host, and may be about another than the present one.
 constexpr char kDropped[] = R"(
   attempt { number: 3 } leftovers { host: 'b' } fallback: 'c' start_failures { host: 'a' } missing_in: 1 chosen_host: 'a'

@@ -1,6 +1,4 @@
 // A guest hears that the store has a write only once the journal's mark covers it.
-#include <gtest/gtest-spi.h>
-
 #include "tests/migration/script.h"
 
 namespace baton::migration {
@@ -98,33 +96,51 @@ TEST(RecoveredVm, MarksTheWritesThatWereStoredButNeverConfirmed) {
   EXPECT_EQ(host.files()[kMark].size(), 3);
 }
 
-// The store's first disk has a write that was stored and never confirmed. On a second, older one, the VM confirmed
-// another write in its place. Now the store is back on the first.
+// The store's first disk has a write that was stored and never confirmed. On a second, older one, the VM started again,
+// and confirmed another write in its place. Now its host has died too.
 class SecondRollback : public testing::Test {
  protected:
   void SetUp() override {
-    Script on_second_disk{"a"};
-    on_second_disk.record_is("owner: 'a' epoch: 5");
-    ASSERT_THAT(on_second_disk.recovered(5, kShared), ElementsAre("launch", "vm start"));
-    on_second_disk.vm("running { epoch: 6 }");
-    on_second_disk.vm("append { epoch: 6 entry { from: 3 to: 4 content: 'confirmed' } }");
-    ASSERT_THAT(on_second_disk.appended("epoch: 6 owner: true length: 4"), Contains("vm appended"));
-    host.files()[kMark] = on_second_disk.files()[kMark];
-    host.record_is("owner: 'a' epoch: 5");
+    Script first{"a"};
+    start(first, "", "");
+    first.vm_exits();
+
+    Script second{"a"};
+    second.files().insert(first.files().begin(), first.files().end());
+    ASSERT_THAT(start(second, "", kShared), ElementsAre("launch", "vm start"));
+    second.vm("running { epoch: 6 }");
+    ASSERT_EQ(second.change().kind(), cluster::Change::STARTED);
+    branch = "journal_branch: " + std::to_string(second.change().journal_branch());
+    // Otherwise the write would be marked under the earlier branch.
+    EXPECT_THAT(second.vm("append { epoch: 6 entry { from: 3 to: 4 content: 'confirmed' } }"), IsEmpty());
+    second.record_is("owner: 'a' epoch: 6 epoch_run: 1 running_run: 1 " + branch);
+    ASSERT_THAT(second.appended("epoch: 6 owner: true length: 4"), Contains("vm appended"));
+    for (const auto& [name, content] : second.files()) {
+      if (name.starts_with("vms/vm/journal-")) host.files()[name] = content;
+    }
+  }
+
+  static Transcript start(Script& on, const std::string& record, const std::string& journal) {
+    on.record_is("owner: 'a' epoch: 5 " + record);
+    return on.recovered(5, journal, record);
   }
 
   const std::string kShared = "journal { to: 3 content: 'shared' } ";
+  std::string branch;
   Script host{"a"};
 };
 
 TEST_F(SecondRollback, StartsNoJournalThatIsTooShort) {
-  EXPECT_THAT(host.recovered(5, kShared), Not(Contains("launch")));
+  EXPECT_THAT(start(host, branch, kShared), Not(Contains("launch")));
 }
 
-// Expected to fail: a mark holds only a length (journal/marking-before-confirming.md).
 TEST_F(SecondRollback, StartsNoJournalThatEndsWithOtherWrites) {
-  const Transcript transcript = host.recovered(5, kShared + "journal { from: 3 to: 4 content: 'other' }");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(transcript, Not(Contains("launch"))), "vm start");
+  EXPECT_THAT(start(host, "", kShared + "journal { from: 3 to: 5 content: 'other' }"), Not(Contains("launch")));
+  EXPECT_EQ(host.files()[kMark].size(), 4);
+}
+
+TEST_F(SecondRollback, StartsTheJournalThatHasTheConfirmedWrite) {
+  EXPECT_THAT(start(host, branch, kShared + "journal { from: 3 to: 4 content: 'confirmed' }"), Contains("launch"));
 }
 
 // The VM has moved on while its last host's mount failed.

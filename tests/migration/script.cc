@@ -49,8 +49,9 @@ Transcript Script::record_is(const std::string& fields) {
   return advance();
 }
 
-Transcript Script::recovered(uint64_t epoch, const std::string& more) {
-  auto reply = parse<cluster::ChangeReply>("change { kind: RECOVER } view { record { owner: 'a' } } " + more);
+Transcript Script::recovered(uint64_t epoch, const std::string& more, const std::string& record) {
+  auto reply =
+      parse<cluster::ChangeReply>("change { kind: RECOVER } view { record { owner: 'a' " + record + " } } " + more);
   reply.mutable_change()->set_epoch(epoch);
   reply.mutable_view()->set_revision(++revision_);
   reply.mutable_view()->mutable_record()->set_epoch(epoch + 1);

@@ -22,8 +22,8 @@ class Script {
   Transcript attempt_is(const std::string& state, const std::string& more = "");
   // The record with no attempt open.
   Transcript record_is(const std::string& fields);
-  // The store grants the RECOVER of that epoch to host "a".
-  Transcript recovered(uint64_t epoch, const std::string& more = "");
+  // The store grants the RECOVER of that epoch to host "a". The others are more fields of the reply and of its record.
+  Transcript recovered(uint64_t epoch, const std::string& more = "", const std::string& record = "");
   // The store answers an append.
   Transcript appended(const std::string& fields);
   Transcript vm(const std::string& event);

@@ -107,12 +107,13 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   if (message.has_fence_question()) return answer_fence_question(*from, message.fence_question());
   if (message.has_beats()) return listener_.on_beats(*from->host, message.beats());
   if (message.has_storage_probed()) return listener_.on_storage_probed(*from->host, message.storage_probed());
-  if (message.has_storage_found()) return on_storage_found(*from, message.storage_found());
+  if (message.has_storage_found()) return on_storage_found(*from, message.storage_found(), message.registration());
   relay_write(*from, message);
 }
 
-void Sessions::on_storage_found(Session& session, const v1::HostStorage& found) {
+void Sessions::on_storage_found(Session& session, const v1::HostStorage& found, uint64_t registration) {
   if (session.writes_in_flight >= most_writes(*session.host)) return;
+  if (listener_.checks_storage(*session.host, found, registration)) return;
   record_storage(*session.host, found, context_, [reply = relay_to(session)] { reply(std::nullopt); });
 }
 

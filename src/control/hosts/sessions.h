@@ -42,6 +42,8 @@ class Sessions : public Fleet::Listener {
     virtual void on_agent_refused(const cluster::RefusedAgent& agent) = 0;
     virtual void on_beats(const Host& witness, const cluster::Beats& beats) = 0;
     virtual void on_storage_probed(const Host& host, const cluster::StorageProbe& answer) = 0;
+    // As CopyCheck::takes_on.
+    virtual bool checks_storage(const Host& host, const v1::HostStorage& found, uint64_t registration) = 0;
     // As HostWrites::NextOwner.
     virtual const Host* next_owner(const cluster::VmRecord& record) const = 0;
     // As in Machines.
@@ -132,7 +134,7 @@ class Sessions : public Fleet::Listener {
 
   void follow_levels(Session& session, const cluster::HostHeartbeat& heartbeat);
   void on_synced(Session& session, uint64_t revision);
-  void on_storage_found(Session& session, const v1::HostStorage& found);
+  void on_storage_found(Session& session, const v1::HostStorage& found, uint64_t registration);
   void follow_storage(const Host& host);
   void ask_empty_host_for_its_storage(Session& session);
   void on_hello(SessionId id, const cluster::Hello& hello);

@@ -15,10 +15,17 @@ StorageProbes::StorageProbes(Context& context, Sessions& sessions, Gossiper& gos
 
 std::shared_ptr<const StorageProbes::Probe> StorageProbes::ask(const std::string& host, const std::string& vm,
                                                                bool for_blocker) {
-  auto probe = std::make_shared<Probe>(Probe{.asked_at = context_.now()});
-  probe->message.set_host(host);
-  probe->message.set_vm(vm);
-  if (for_blocker) probe->message.mutable_blocker();
+  cluster::StorageProbe question;
+  question.set_host(host);
+  question.set_vm(vm);
+  if (for_blocker) question.mutable_blocker();
+  return ask(std::move(question), [] {});
+}
+
+std::shared_ptr<const StorageProbes::Probe> StorageProbes::ask(cluster::StorageProbe question,
+                                                               std::function<void()> on_answer) {
+  auto probe = std::make_shared<Probe>(
+      Probe{.message = std::move(question), .asked_at = context_.now(), .on_answer = std::move(on_answer)});
   probe->message.set_id(context_.new_id());
   asked_[probe->message.id()] = probe;
   send(probe->message);
@@ -67,6 +74,7 @@ void StorageProbes::take(const cluster::StorageProbe& answer) {
   if (!probe || probe->message.host() != answer.host()) return;
   probe->message = answer;
   probe->answered = true;
+  probe->on_answer();
 }
 
 }  // namespace baton::control

@@ -16,12 +16,15 @@ class StorageProbes {
     cluster::StorageProbe message;
     Time asked_at;
     bool answered = false;
+    std::function<void()> on_answer{};
   };
 
   StorageProbes(Context& context, Sessions& sessions, Gossiper& gossiper);
 
   // With `for_blocker`, the VM's owner also asks its process whether the images are still the files that it has open.
   std::shared_ptr<const Probe> ask(const std::string& host, const std::string& vm, bool for_blocker = false);
+  // Any question that names a host.
+  std::shared_ptr<const Probe> ask(cluster::StorageProbe question, std::function<void()> on_answer);
   // From a host that is attached here.
   void on_answer(const Host& host, const cluster::StorageProbe& answer);
   void on_gossip(const cluster::Gossip& gossip);

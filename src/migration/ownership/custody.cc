@@ -320,6 +320,13 @@ Time Custody::request(Time now, const Wish& wish, Actions& actions) {
   return request_again_at_;
 }
 
+const cluster::VmRecord* Custody::record_for_journal() const {
+  if (!owns() || !claim_.holds()) return nullptr;
+  // A write is marked under the record's branch, which the report of the start has yet to raise.
+  const bool awaits_branch = record().running_run() == 0 && record().journal_branch() < claim_.journal_branch();
+  return awaits_branch ? nullptr : &record();
+}
+
 cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   Change change;
   change.set_kind(kind);
@@ -332,6 +339,7 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
     change.set_epoch(standing_.epoch());
     change.set_started_from(standing_.from());
   }
+  if (kind == Change::STARTED && record().running_run() == 0) change.set_journal_branch(claim_.journal_branch());
   if (kind == Change::CLAIM) journal_.on_claim(change);
   if (kind == Change::CLAIM && destination_) {
     change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));

@@ -144,7 +144,7 @@ class Custody {
   bool record_holds(AttemptNumber attempt) const { return attempt.is(record().attempt().number()); }
   bool owns() const;
   // Null unless the process may append to its journal.
-  const cluster::VmRecord* record_for_journal() const { return owns() && claim_.holds() ? &record() : nullptr; }
+  const cluster::VmRecord* record_for_journal() const;
   // See describes() in generations.h.
   bool record_describes(const vm::Standing& process) const;
   bool record_describes_process() const { return record_describes(standing_); }

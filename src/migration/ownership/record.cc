@@ -173,6 +173,7 @@ bool started(VmRecord& record, const HostName& host, RunNumber run, const Change
   const bool says_more = record.started_from().empty() && !change.started_from().empty();
   if (run.is(record.running_run()) && !says_more) return false;
   note_running(record, run, change);
+  record.set_journal_branch(std::max(record.journal_branch(), change.journal_branch()));
   // This outlasts a report that the VM has stopped.
   if (host.is(record.adopted().host())) record.mutable_adopted()->set_run(record.running_run());
   return true;

@@ -6,10 +6,6 @@ import pytest
 from support.cluster import SMALL, baton, eventually
 
 
-class CopyPassesForTheOriginal(AssertionError):
-    pass
-
-
 def storage_of(cluster, host):
     def look():
         storage = cluster.json("host", "show", host).get("storage", {})
@@ -80,8 +76,16 @@ def mount_a_copy(cluster, host, folder):
     mount(cluster, host, folder)
 
 
+def is_copy(cluster, host):
+    return cluster.json("host", "show", host)["storage"].get("is_copy")
+
+
 def test_no_vm_is_paused_for_a_host_that_has_a_copy_of_its_storage(cluster, second, tmp_path):
     mount_a_copy(cluster, "host-2", tmp_path / "copy")
+    # With its registration in both folders, no other host can tell that it has a copy.
+    eventually(lambda: is_copy(cluster, "host-2"), "the copy to be noticed")
+    shutil.copytree(tmp_path / "copy/hosts/host-2", cluster.dir / "storage/hosts/host-2", dirs_exist_ok=True)
+    eventually(lambda: not is_copy(cluster, "host-2"), "the copy to pass for the original")
     name = cluster.json("migrate", "db", "--to", "host-2", "--no-wait")["name"]
     eventually(lambda: "does not see the claim" in cluster.run("host", "show", "host-2").stdout, "the reason")
     cluster.run("migration", "cancel", name, status=None)
@@ -90,7 +94,6 @@ def test_no_vm_is_paused_for_a_host_that_has_a_copy_of_its_storage(cluster, seco
     assert cluster.host_of("db") == "host-0"
 
 
-@pytest.mark.xfail(reason="open bug: restart-on-a-copied-storage", raises=CopyPassesForTheOriginal, strict=True)
 def test_no_vm_restarts_on_a_host_that_has_a_copy_of_its_storage(cluster, second, tmp_path):
     mount_a_copy(cluster, "host-2", tmp_path / "copy")
     storage_of(cluster, "host-2")
@@ -100,11 +103,33 @@ def test_no_vm_restarts_on_a_host_that_has_a_copy_of_its_storage(cluster, second
 
     def restarts_or_is_refused():
         vm = cluster.json("vm", "show", "db")
-        if (vm["state"], vm["host"]) == ("RUNNING", "host-2"):
-            raise CopyPassesForTheOriginal
-        return "another storage" in vm.get("waiting_for", "")
+        assert (vm["state"], vm["host"]) != ("RUNNING", "host-2")
+        return "is a copy of storage" in vm.get("waiting_for", "")
 
     eventually(restarts_or_is_refused, "the VM's reason")
+    mount(cluster, "host-2", cluster.dir / "storage")
+    eventually(lambda: cluster.listing()["db"] == ("RUNNING", "host-2"), "db to restart on the original")
+    assert cluster.read("db", 1) == 111
+
+
+def test_a_copy_stays_one_while_no_host_has_the_original(cluster, second, tmp_path):
+    mount_a_copy(cluster, "host-2", tmp_path / "copy")
+    eventually(lambda: is_copy(cluster, "host-2"), "the copy to be noticed")
+    cluster.crash("host-0")
+    cluster.crash("host-1")
+    cluster.restart("host-2")
+    storage_of(cluster, "host-2")
+    assert is_copy(cluster, "host-2")
+
+
+def test_hosts_that_all_change_to_a_copy_take_it_for_their_storage(cluster, tmp_path):
+    mount_a_copy(cluster, "host-2", tmp_path / "copy")
+    for host in ("host-1", "host-0"):
+        mount(cluster, host, tmp_path / "copy")
+        storage_of(cluster, host)
+    eventually(lambda: not any(is_copy(cluster, f"host-{n}") for n in range(3)), "all to be accepted")
+    cluster.run("vm", "create", "db", "--on", "host-2", *SMALL)
+    cluster.run("migrate", "db", "--to", "host-1")
 
 
 @pytest.mark.parametrize("named", [True, False], ids=["under its id", "under a new one"])

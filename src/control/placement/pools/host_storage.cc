@@ -26,6 +26,7 @@ v1::HostStorage storage_to_record(const Host& host, const v1::HostStorage& found
   v1::HostStorage storage;
   storage.set_id(stays ? id : found.id());
   storage.set_refusal(stays ? storage::describe_wrong_storage(found.id(), id) : found.refusal());
+  storage.set_is_copy(!stays && found.is_copy());
   return storage;
 }
 

@@ -1,0 +1,105 @@
+// A host that is taken for a copy goes on reporting its storage, and so is checked again until the two agree.
+#include "control/storages/copy_check.h"
+
+#include "control/placement/pools/host_storage.h"
+#include "control/state/canonical_bytes.h"
+
+namespace baton::control {
+namespace {
+
+constexpr Duration kWaitForEachWitness = 1s;
+constexpr size_t kMostWitnesses = 3;
+constexpr Duration kWaitForLateAnswer = 30s;
+// Bounds the search in a large fleet, where a pool's hosts mostly have names that sort together.
+constexpr size_t kMostHostsSearched = 256;
+
+bool can_witness(const Host& host, const std::string& id) {
+  const v1::HostStorage& storage = host.record.storage();
+  return host.up() && storage.id() == id && !storage.unconfirmed() && storage.refusal().empty();
+}
+
+v1::HostStorage as_copy(v1::HostStorage found, const std::string& witness) {
+  found.set_is_copy(true);
+  found.set_refusal(
+      fmt::format("--storage-dir is a copy of storage {}: host {} has that id too, and does not see what this one "
+                  "writes. Mount the same folder on both, and restart the agent whose mount you changed",
+                  found.id(), witness));
+  return found;
+}
+
+}  // namespace
+
+CopyCheck::CopyCheck(Context& context, const Sessions& sessions, StorageProbes& probes)
+    : context_(context), sessions_(sessions), probes_(probes), alarm_(context.timers, [this] { advance_all(); }) {}
+
+bool CopyCheck::takes_on(const Host& host, const v1::HostStorage& found, uint64_t registration) {
+  const auto earlier = checks_.find(host.name);
+  if (earlier != checks_.end()) {
+    const Check& check = earlier->second;
+    if (!check.is_late && check.question.run().run() == host.record.run() && same(check.found, found)) return true;
+    checks_.erase(earlier);
+  }
+  if (registration == 0 || !storage_to_record(host, found).refusal().empty()) return false;
+  Check check{.found = found, .began = context_.now()};
+  check.question.mutable_run()->set_host(host.name);
+  check.question.mutable_run()->set_run(host.record.run());
+  check.question.set_registration(registration);
+  if (!next_witness(host, check) && !host.record.storage().is_copy()) return false;
+  checks_.emplace(host.name, std::move(check));
+  alarm_.ring_soon();
+  return true;
+}
+
+// One that is attached here needs no other controller to pass the question on.
+const Host* CopyCheck::next_witness(const Host& host, const Check& check) const {
+  const auto& hosts = context_.fleet.hosts();
+  const Host* elsewhere = nullptr;
+  auto next = hosts.find(host.name);
+  for (size_t searched = 1; searched < std::min(hosts.size(), kMostHostsSearched); ++searched) {
+    if (++next == hosts.end()) next = hosts.begin();
+    const Host& other = next->second;
+    const auto is_of_other = [&](const auto& probe) { return probe->message.host() == other.name; };
+    if (!can_witness(other, check.found.id()) || std::ranges::any_of(check.asked, is_of_other)) continue;
+    if (sessions_.attached(other.name)) return &other;
+    if (!elsewhere) elsewhere = &other;
+  }
+  return elsewhere;
+}
+
+bool CopyCheck::advance(const Host& host, Check& check) {
+  const auto record = [&](const v1::HostStorage& storage) { record_storage(host, storage, context_, [] {}); };
+  for (const auto& probe : check.asked) {
+    if (!probe->answered || !probe->message.error().empty()) continue;
+    record(probe->message.run_is_missing() ? as_copy(check.found, probe->message.host()) : check.found);
+    return true;
+  }
+  const auto* last = check.asked.empty() ? nullptr : check.asked.back().get();
+  if (last && !last->answered && context_.now() < last->asked_at + kWaitForEachWitness) {
+    alarm_.ring_by(last->asked_at + kWaitForEachWitness);
+    return false;
+  }
+  if (const Host* witness = check.asked.size() < kMostWitnesses ? next_witness(host, check) : nullptr) {
+    cluster::StorageProbe question = check.question;
+    question.set_host(witness->name);
+    check.asked.push_back(probes_.ask(std::move(question), [this] { alarm_.ring_soon(); }));
+    alarm_.ring_within(kWaitForEachWitness);
+    return false;
+  }
+  if (!std::exchange(check.is_late, true)) {
+    v1::HostStorage before = host.record.storage();
+    before.clear_unconfirmed();
+    record(before.is_copy() && before.id() == check.found.id() ? before : check.found);
+  }
+  alarm_.ring_by(check.began + kWaitForLateAnswer);
+  return context_.now() >= check.began + kWaitForLateAnswer;
+}
+
+void CopyCheck::advance_all() {
+  for (auto next = checks_.begin(); next != checks_.end();) {
+    const Host* host = context_.fleet.host(next->first);
+    const bool is_current = host && host->record.run() == next->second.question.run().run();
+    next = !is_current || advance(*host, next->second) ? checks_.erase(next) : std::next(next);
+  }
+}
+
+}  // namespace baton::control

@@ -1,0 +1,43 @@
+// Tells a copy of a storage folder from the original, whose id it has too. A VM that restarted on a copy would have old
+// disks and old claims.
+//
+// Each run of an agent registers on its storage. Before that storage counts as confirmed, another host that has the
+// same id is asked whether it sees the registration. If none answers, the host keeps the verdict of its last run.
+#pragma once
+
+#include "control/migrations/storage_probes.h"
+
+namespace baton::control {
+
+class CopyCheck {
+ public:
+  CopyCheck(Context& context, const Sessions& sessions, StorageProbes& probes);
+
+  // Returns false if there is nothing to check. Otherwise it records the storage in time.
+  bool takes_on(const Host& host, const v1::HostStorage& found, uint64_t registration);
+
+ private:
+  struct Check {
+    v1::HostStorage found;
+    // With no host.
+    cluster::StorageProbe question;
+    std::vector<std::shared_ptr<const StorageProbes::Probe>> asked{};
+    Time began;
+    // Nobody answered in time, and the record has been written without them.
+    bool is_late = false;
+  };
+
+  const Host* next_witness(const Host& host, const Check& check) const;
+  // Returns whether the check is over.
+  bool advance(const Host& host, Check& check);
+  void advance_all();
+
+  Context& context_;
+  const Sessions& sessions_;
+  StorageProbes& probes_;
+  // By host.
+  std::map<std::string, Check> checks_;
+  Alarm alarm_;
+};
+
+}  // namespace baton::control
