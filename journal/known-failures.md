@@ -11,7 +11,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A copy whose claim is refused runs on | Fixed | [It is paused](bugs/refused-copy-runs-on.md), and a real guest [needs no agent for that](false-fences.md) |
 | A rollback revives a corrected adoption | Impossible | The correction is a change since the backup. Claims prevent the double run |
 | An unseen rollback starts an old journal | Fixed by a refusal | [Marks](marking-before-confirming.md) |
-| A second unseen rollback brings back a journal that is long enough | Open; no fix built | [A mark holds only a length](marking-before-confirming.md#what-is-left) |
+| A second unseen rollback brings back a journal that is long enough | Fixed | [Each start begins a branch](marking-before-confirming.md#a-second-rollback) |
 | A restart after a fence takes a copied storage for the original | Fixed, if a host that has the original is up as the agent starts | [Another host looks for its run](which-storage.md#what-an-id-cannot-tell) |
 | A used-up quota gives a guest I/O errors | Open; no fix built | [QEMU knows only `ENOSPC`](bugs/used-up-quota-fails-writes.md) |
 | With repeated epochs, a hidden paused copy resumes | Fixed; older processes are [refused](retiring-old-programs.md) | [First tokens](bugs/hidden-paused-copy-resumes.md) |
