@@ -101,12 +101,9 @@ TEST(RecoveredVm, MarksTheWritesThatWereStoredButNeverConfirmed) {
 class SecondRollback : public testing::Test {
  protected:
   void SetUp() override {
-    Script first{"a"};
-    start(first, "", "");
-    first.vm_exits();
-
     Script second{"a"};
-    second.files().insert(first.files().begin(), first.files().end());
+    second.files()["vms/vm/1"] = "holders { host: 'b' run: 1 registration: 1 token: 9 epoch: 5 }";
+    second.files()["vms/vm/ended-b-9"] = "";
     ASSERT_THAT(start(second, "", kShared), ElementsAre("launch", "vm start"));
     second.vm("running { epoch: 6 }");
     ASSERT_EQ(second.change().kind(), cluster::Change::STARTED);

@@ -1,6 +1,8 @@
 // A host that is taken for a copy goes on reporting its storage, and so is checked again until the two agree.
 #include "control/storages/copy_check.h"
 
+#include <fmt/core.h>
+
 #include "control/placement/pools/host_storage.h"
 #include "control/state/canonical_bytes.h"
 

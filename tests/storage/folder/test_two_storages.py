@@ -107,7 +107,9 @@ def test_no_vm_restarts_on_a_host_that_has_a_copy_of_its_storage(cluster, second
         return "is a copy of storage" in vm.get("waiting_for", "")
 
     eventually(restarts_or_is_refused, "the VM's reason")
-    mount(cluster, "host-2", cluster.dir / "storage")
+    cluster.crash("host-2")
+    cluster.set_flag("host-2", "--storage-dir", str(cluster.dir / "storage"))
+    cluster.start_only("host-2")
     eventually(lambda: cluster.listing()["db"] == ("RUNNING", "host-2"), "db to restart on the original")
     assert cluster.read("db", 1) == 111
 
@@ -115,9 +117,11 @@ def test_no_vm_restarts_on_a_host_that_has_a_copy_of_its_storage(cluster, second
 def test_a_copy_stays_one_while_no_host_has_the_original(cluster, second, tmp_path):
     mount_a_copy(cluster, "host-2", tmp_path / "copy")
     eventually(lambda: is_copy(cluster, "host-2"), "the copy to be noticed")
-    cluster.crash("host-0")
-    cluster.crash("host-1")
-    cluster.restart("host-2")
+    run = cluster.json("host", "show", "host-2")["run"]
+    for host in ("host-0", "host-1", "host-2"):
+        cluster.crash(host)
+    cluster.start_only("host-2")
+    eventually(lambda: cluster.json("host", "show", "host-2")["run"] != run, "its next run")
     storage_of(cluster, "host-2")
     assert is_copy(cluster, "host-2")
 
