@@ -181,7 +181,8 @@ void Sender::start_streams() {
   name_check_.emplace(machine_.images());
   stream_.emplace(shared_);
   machine_.halts().read_firmware_log(machine_.monitor());
-  if (destination_takes_pages_ && can_name_pages_ && machine_.shim().is_loaded()) {
+  if (destination_takes_pages_ && can_name_pages_ && shares_memory(machine_.spec().qemu()) &&
+      machine_.shim().is_loaded()) {
     start_naming_pages();
   } else {
     Descriptor far_end;

@@ -8,6 +8,7 @@
 #include "hypervisor/ipc/vm_arguments.h"
 #include "qemu/machine/disks.h"
 #include "qemu/process/launch.h"
+#include "qemu/vfio/assignment.h"
 
 namespace baton::qemu {
 
@@ -21,8 +22,14 @@ struct Attachments {
   int memory = -1;
   std::span<const ImageFile> images;
   std::span<const Disks::Disk> disks;
+  const vfio::Assignment* vfio = nullptr;
 };
 
+// A guest with VFIO devices never moves while it runs. They pin its memory at once, and as private memory that comes in
+// huge pages.
+inline bool shares_memory(const v1::QemuSettings& settings) {
+  return settings.vfio().empty();
+}
 // QEMU's name for the guest's memory. A stream from 0.3.0 loads only into a block of the name that it had there.
 const char* memory_block_of(const v1::QemuSettings& settings);
 

@@ -18,6 +18,7 @@
 #include "qemu/process/launch.h"
 #include "qemu/process/throttle.h"
 #include "qemu/shim/shim_link.h"
+#include "qemu/vfio/assignment.h"
 
 namespace baton::qemu {
 
@@ -127,6 +128,7 @@ class Machine {
   ShimLink shim_;
   Images images_;
   Disks disks_;
+  vfio::Assignment vfio_;
   Process process_;
   Monitor monitor_;
   SyncRelay syncs_;

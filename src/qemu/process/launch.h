@@ -20,6 +20,8 @@ struct CommandLine {
   std::map<std::string, std::string> names;
   // What QEMU's environment has in place of this process's, or besides.
   std::map<std::string, std::string> environment;
+  // How much memory its VFIO devices may pin for their DMA.
+  uint64_t pinned_bytes = 0;
 
   void add(std::string flag, std::string value) { words.insert(words.end(), {std::move(flag), std::move(value)}); }
   // Has QEMU inherit it, and returns its number.
