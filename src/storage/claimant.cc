@@ -47,6 +47,12 @@ cluster::ClaimObstacle locked_disk_obstacle(const std::string& image) {
   return obstacle;
 }
 
+cluster::ClaimObstacle unseen_claim_obstacle(const HostName& host) {
+  return storage_obstacle(fmt::format(
+      "host {} does not see the claim that the source has written. Both must mount one folder, with no cache of names",
+      host.value));
+}
+
 }  // namespace
 
 Claimant::Claimant(Registry& registry, VmName vm, bool adopted)
@@ -57,10 +63,20 @@ auto Claimant::then(Handler handler) {
   calling_ = true;
   return lifetime_.guard([this, handler = std::move(handler)](auto answer) {
     calling_ = false;
+    queues_answers_.reset();
     handler(std::move(answer));
     // The agent may destroy this object, so it is given a copy of the name.
     registry_.listener().on_claim_news(VmName{vm_.value});
   });
+}
+
+void Claimant::make(CallQueue::Call call, Storage::Done done) {
+  CallQueue& queue = registry_.call_queue();
+  if (need_ == Need::kTakeOver) return queue.begin_now(call, std::move(done));
+  const bool can_wait = need_ == Need::kReceive || need_ == Need::kShare || awaits_shared_claim();
+  if (!is_real_guest_ || !can_wait) return call(std::move(done));
+  queues_answers_ = queue.answers();
+  queue.add(std::move(call), std::move(done));
 }
 
 void Claimant::on_process(Holder process) {
@@ -88,7 +104,7 @@ void Claimant::record_end(const claims::End& end) {
   process_.reset();
   journal_to_check_.reset();
   disks_to_check_.clear();
-  discard_draft();
+  if (!unconfirmed_) discard_draft();
   announced_ = false;
   announced_at_ = kNever;
   start_over();
@@ -103,6 +119,16 @@ void Claimant::record_no_grant(const Holder& destination) {
 
 void Claimant::on_overtaken() {
   newest_.Clear();
+  start_over();
+}
+
+void Claimant::on_replaced(const cluster::VmRecord& record) {
+  if (!holds() || newest_.holders_size() != 2 || unconfirmed_) return;
+  const Holder& destination = newest_.holders(1);
+  const bool has_taken_over = record.owner() == destination.host() && record.epoch_run() == destination.run() &&
+                              record.lineage() == destination.lineage() && record.epoch() == destination.epoch();
+  if (!has_taken_over || writes_no_claims(destination) || is_same_holder(destination, *process_)) return;
+  process_.reset();
   start_over();
 }
 
@@ -142,7 +168,7 @@ std::optional<cluster::UnwrittenEnd> Claimant::unwritten_end(uint64_t attempt) c
 void Claimant::start_over() {
   ++question_;
   current_ = current_ && holds();
-  read_afresh_ = false;
+  read_afresh_ = doubts_expected_ = false;
   stale_ = false;
   ends_read_.clear();
   stops_read_.clear();
@@ -176,7 +202,7 @@ bool Claimant::is_overtaken() const {
 }
 
 bool Claimant::has_heard_lately(Time now) const {
-  if (announced_ && need_ != Need::kDraft && announced_at_ > now - 2 * kCheckAgainAfter) return true;
+  if (announced_ && need_ != Need::kPrepareTakeOver && announced_at_ > now - 2 * kCheckAgainAfter) return true;
   const PauseTimer::Timing* latest = timing(now);
   return latest && (announced_ || need_ == Need::kShare || latest->began >= checking_since_);
 }
@@ -248,7 +274,7 @@ bool Claimant::is_met() const {
     return current_ && number_to_read_back() == 0 && !with_unread_end() && !with_unread_stop();
   if (!process_ || need_ == Need::kNothing) return true;
   if (need_ == Need::kReceive) return announced_;
-  if (need_ == Need::kSeeShared || need_ == Need::kDraft) return holds() && (is_drafted_ || need_ != Need::kDraft);
+  if (awaits_shared_claim()) return holds();
   return need_ == Need::kShare ? shares_with(successor_) : may_start() || stale_;
 }
 
@@ -277,10 +303,9 @@ void Claimant::keep_checking(bool on) {
 
 Time Claimant::advance(Time now, Need need, const Holder& successor) {
   if (need != need_ || !is_same_holder(successor, successor_)) {
-    need_ = need;
+    if (std::exchange(need_, need) == Need::kShare && !unconfirmed_) discard_draft();
     successor_ = successor;
     start_over();
-    if (need_ == Need::kShare) current_ = false;
   }
   const Time due = work(now);
   return checking_ && registered() ? std::min(due, check_storage(now)) : due;
@@ -289,9 +314,9 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
 Time Claimant::check_storage(Time now) {
   checking_since_ = std::min(checking_since_, now);
   PauseTimer& timer = registry_.pause_timer();
-  const bool has_just_read = announced_ && need_ != Need::kDraft && announced_at_ > now - kCheckAgainAfter;
+  const bool has_just_written = announced_ && need_ != Need::kPrepareTakeOver && announced_at_ > now - kCheckAgainAfter;
   const Time since = announced_ || need_ == Need::kShare ? Time::min() : checking_since_;
-  const Time due = has_just_read ? announced_at_ + kCheckAgainAfter : timer.ask(now, vm_, since);
+  const Time due = has_just_written ? announced_at_ + kCheckAgainAfter : timer.ask(now, vm_, since);
   unready_since_ = is_ready(now) ? kNever : std::min(unready_since_, now);
   if (const std::string trouble = timer.trouble(now); !trouble.empty() && !has_heard_lately(now) && is_met())
     obstacle_ = storage_obstacle(trouble);
@@ -300,10 +325,10 @@ Time Claimant::check_storage(Time now) {
 
 Time Claimant::work(Time now) {
   if (current_) list_own_ends();
-  if (current_ && process_ && need_ == Need::kReceive && !is_turned_away()) {
+  if (need_ == Need::kReceive && process_ && !announced_ && draft_ && !is_turned_away() && has_draft_of(claim_to_write())) {
     registry_.sign(*process_);
     announced_ = true;
-    announced_at_ = std::min(announced_at_, now);
+    announced_at_ = now;
   }
   const bool idle = is_met() && !has_calls_left();
   // Until the agent has a run, it waits for a controller and not for the storage.
@@ -313,6 +338,10 @@ Time Claimant::work(Time now) {
     return kNever;
   }
 
+  if (const uint64_t answers = registry_.call_queue().answers(); queues_answers_.value_or(answers) != answers) {
+    queues_answers_ = answers;
+    slow_at_ = kNever;
+  }
   slow_at_ = std::min(slow_at_, now + kSlowAfter);
   if (!registry_.error().empty()) obstacle_ = storage_obstacle(registry_.error());
   if (is_turned_away()) obstacle_ = storage_obstacle(registry_.mount().refusal());
@@ -330,8 +359,12 @@ Time Claimant::work(Time now) {
 void Claimant::take_step() {
   if (unconfirmed_) return write_claim();
   if (!ends_to_write_.empty()) return write_end();
+  if (need_ == Need::kReceive && exited_.empty()) return write_draft();
   if (!current_) return read_newest();
-  if (need_ == Need::kSeeShared || need_ == Need::kDraft) return prepare_to_arrive();
+  if (awaits_shared_claim()) {
+    current_ = false;
+    return on_obstacle(unseen_claim_obstacle(registry_.host()));
+  }
   if (need_ == Need::kStart && holds_alone() && !disks_to_check_.empty()) return check_disk();
   need_ == Need::kInquire ? inquire() : try_to_claim();
 }
@@ -343,10 +376,15 @@ void Claimant::inquire() {
 }
 
 void Claimant::read_newest() {
-  const uint64_t known = need_ == Need::kShare && may_have_gone_ ? 0 : number_;
-  registry_.storage().read_newest(claims_folder(vm_), known, then([this, asked = question_](const Result& result) {
-                                    if (asked == question_) on_newest(result);
-                                  }));
+  const bool is_told = awaits_shared_claim() && expected_number_ > number_ && !doubts_expected_;
+  const uint64_t known = is_told ? expected_number_ : need_ == Need::kShare && may_have_gone_ ? 0 : number_;
+  make(std::bind_front(&Storage::read_newest, &registry_.storage(), claims_folder(vm_), known),
+       then([this, asked = question_, is_told](const Result& result) {
+         if (asked != question_) return;
+         // A search of its own tells a storage that fails from one that lacks the claim.
+         doubts_expected_ |= is_told && result.status == Status::kFailed;
+         if (!is_told || !doubts_expected_) on_newest(result);
+       }));
 }
 
 void Claimant::on_newest(const Result& result) {
@@ -421,29 +459,53 @@ void Claimant::check_journal() {
   mark_for_start(registry_.storage(), journal_to_check_->files, journal_to_check_->length, then(on_mark));
 }
 
-void Claimant::prepare_to_arrive() {
-  if (!holds()) {
-    current_ = false;
-    return on_obstacle(
-        storage_obstacle(fmt::format("host {} does not see the claim that the source has written. Both must mount one "
-                                     "folder, with no cache of names",
-                                     registry_.host().value)));
-  }
+claims::Claim Claimant::claim_to_write() const {
   claims::Claim claim;
-  *claim.add_holders() = *process_;
-  discard_draft();
-  draft_ = draft_file(vm_, registry_.new_token());
-  const auto on_written = [this, draft = draft_](const Result& result) {
-    if (draft != draft_) return registry_.storage().discard(draft);
-    is_drafted_ = result.status == Status::kOk;
-    if (!is_drafted_) on_obstacle(storage_obstacle(result.error));
-  };
-  registry_.storage().write_draft(draft_, to_text(claim), then(on_written));
+  registry_.sign(*claim.add_holders() = *process_);
+  if (need_ == Need::kShare) {
+    Holder& destination = *claim.add_holders() = successor_;
+    // No agent adopts a process that has yet to run, so it has had no other.
+    destination.set_first_token(destination.token());
+  }
+  return claim;
 }
 
+bool Claimant::has_draft_of(const claims::Claim& claim) const {
+  return draft_ && draft_->is_written && draft_->text == to_text(claim);
+}
+
+void Claimant::write_draft() {
+  discard_draft();
+  draft_ = std::make_shared<Draft>(Draft{draft_file(vm_, registry_.new_token()), to_text(claim_to_write())});
+  const uint64_t known = need_ == Need::kShare ? number_ : 0;
+  Storage& storage = registry_.storage();
+  auto on_written = then([this, known](const Result& result) {
+    if (draft_) on_draft(result, known);
+  });
+  make(std::bind_front(&Storage::write_draft, &storage, draft_->path, draft_->text, known),
+       [&storage, path = draft_->path, wanted = std::weak_ptr{draft_}, on_written](const Result& result) mutable {
+         if (wanted.expired() || result.status == Status::kFailed) storage.discard(path);
+         on_written(result);
+       });
+}
+
+// A source need not search, since only one claim can follow the one that it remembers. But the storage may have been
+// replaced by one that lacks that claim.
+void Claimant::on_draft(const Result& result, uint64_t known) {
+  draft_->is_written = result.status == Status::kOk;
+  if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
+  slow_at_ = kNever;
+  claims::Claim found;
+  if (known == 0 || (from_text(result.content, found) && to_text(found) == to_text(newest_))) return;
+  discard_draft();
+  may_have_gone_ = true;
+  current_ = false;
+}
+
+// One that is still being written is discarded when that call returns.
 void Claimant::discard_draft() {
-  is_drafted_ = false;
-  if (!draft_.empty()) registry_.storage().discard(std::exchange(draft_, {}));
+  const std::shared_ptr<Draft> draft = std::exchange(draft_, nullptr);
+  if (draft && draft->is_written) registry_.storage().discard(draft->path);
 }
 
 // An NFS server keeps a dead host's locks until its lease ends, and until then no host's QEMU could open the disk.
@@ -508,14 +570,11 @@ void Claimant::try_to_claim() {
   if (const Holder* holder = unproven(named)) return prove_ended(*holder);
   if (resumes() && !may_resume()) return;
   if (journal_to_check_) return check_journal();
+  // A source whose storage fails should not be left with a claim that may yet appear.
+  if (need_ == Need::kShare && !has_draft_of(claim_to_write())) return write_draft();
 
   registry_.sign(*process_);
-  *unconfirmed_.emplace().add_holders() = *process_;
-  if (need_ == Need::kShare) {
-    Holder& destination = *unconfirmed_->add_holders() = successor_;
-    // No agent adopts a process that has yet to run, so it has had no other.
-    destination.set_first_token(destination.token());
-  }
+  unconfirmed_ = claim_to_write();
   write_claim();
 }
 
@@ -537,8 +596,10 @@ void Claimant::prove_ended(const Holder& holder) {
 
 void Claimant::write_claim() {
   const std::string path = numbered(claims_folder(vm_), number_ + 1);
-  auto on_written = then([this](const Result& result) {
-    discard_draft();
+  const bool is_drafted = has_draft_of(*unconfirmed_);
+  const bool in_pause = need_ == Need::kTakeOver;
+  auto on_written = then([this, takes_draft_away = is_drafted && !in_pause](const Result& result) {
+    takes_draft_away && result.status != Status::kFailed ? draft_.reset() : discard_draft();
     if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
     current_ = result.status == Status::kOk;
     // The winner is not known until it has been read.
@@ -548,8 +609,8 @@ void Claimant::write_claim() {
     ended_.clear();
     if (current_) announced_ = adopted_ = false;
   });
-  if (is_drafted_ && need_ == Need::kTakeOver) return registry_.storage().publish(draft_, path, std::move(on_written));
-  registry_.storage().create(path, to_text(*unconfirmed_), std::move(on_written));
+  if (!is_drafted) return registry_.storage().create(path, to_text(*unconfirmed_), std::move(on_written));
+  make(std::bind_front(&Storage::publish, &registry_.storage(), draft_->path, path, in_pause), std::move(on_written));
 }
 
 void Claimant::on_obstacle(cluster::ClaimObstacle obstacle) {

@@ -25,13 +25,14 @@ class Claimant {
     kNothing,
     // With no process: to have read the newest claim, and how its processes ended. But see `look_back_for`.
     kInquire,
-    // To have seen that the storage answers, before it tells a source to name this process.
+    // To have drafted the claim that names this process alone, which shows that the storage takes this host's writes,
+    // before it tells a source to name the process.
     kReceive,
     // To have read the claim that names this process beside its source, before that may pause. It shows that the two
     // hosts have one storage, and that this one sees what the other writes.
     kSeeShared,
-    // The same, and to have a draft of the claim for kTakeOver, so that the pause need only publish it.
-    kDraft,
+    // The same, before a pause that has to publish that draft.
+    kPrepareTakeOver,
     // To be named alone: before the process starts; while it runs and can give the VM to nobody; before it resumes.
     kStart,
     kRun,
@@ -59,6 +60,9 @@ class Claimant {
   void record_no_grant(const claims::Holder& destination);
   // The process has read a claim that leaves it out, so the one that this host remembers is not the newest.
   void on_overtaken();
+  // The record says that the process has been replaced. If that was by the destination in this host's claim, that has
+  // claimed alone, so the process's end is of no use to anyone.
+  void on_replaced(const cluster::VmRecord& record);
   // The process has exited, or will never be launched. That may be an adopted one that never said what it was.
   void on_process_ended();
   // Other hosts' ends that the record carries. Each stays true whatever the store loses, since no token is used twice.
@@ -70,6 +74,10 @@ class Claimant {
   void keep_checking(bool on);
   // While this is on, an inquiry is for a VM that the host would take on, which a mount that is refused must not.
   void set_new_here(bool on) { is_new_here_ = on; }
+  // While this is on, the calls for a migration go through the host's CallQueue.
+  void set_real_guest(bool on) { is_real_guest_ = on; }
+  // By the source's word, which saves a search and is not trusted. 0 if it has given none.
+  void expect_shared_claim(uint64_t number) { expected_number_ = number; }
   // Works toward `need`. Call after any event, and at the time that it returns. `successor` is the process that the VM
   // is about to be given to, for kShare, or was given to, for resuming.
   Time advance(Time now, Need need, const claims::Holder& successor);
@@ -83,6 +91,7 @@ class Claimant {
   bool holds_alone() const { return holds() && newest_.holders_size() == 1 && !unconfirmed_; }
   bool may_start() const { return holds_alone() && disks_to_check_.empty(); }
   bool shares_with(const claims::Holder& destination) const;
+  uint64_t number() const { return number_; }
   // Null until kReceive is met.
   const claims::Holder* receiver() const { return announced_ ? &*process_ : nullptr; }
   bool is_checking() const { return checking_; }
@@ -130,6 +139,12 @@ class Claimant {
     uint64_t length = 0;
   };
 
+  struct Draft {
+    std::string path;
+    std::string text;
+    bool is_written = false;
+  };
+
   struct EarlierClaim {
     uint64_t number = 0;
     claims::Claim claim;
@@ -137,6 +152,7 @@ class Claimant {
 
   bool is_met() const;
   bool resumes() const { return need_ == Need::kResume || need_ == Need::kResumeIfNeverRun; }
+  bool awaits_shared_claim() const { return need_ == Need::kSeeShared || need_ == Need::kPrepareTakeOver; }
   bool is_turned_away() const;
   bool awaits_registry() const { return dropped_ && !registry_.is_up_to_date(); }
   bool names(const claims::Holder& holder) const;
@@ -160,7 +176,10 @@ class Claimant {
   void read_stop(const claims::Holder& holder);
   void read_end(const claims::Holder& holder);
   void check_journal();
-  void prepare_to_arrive();
+  claims::Claim claim_to_write() const;
+  bool has_draft_of(const claims::Claim& claim) const;
+  void write_draft();
+  void on_draft(const Result& result, uint64_t known);
   void discard_draft();
   void check_disk();
   void try_to_claim();
@@ -169,6 +188,7 @@ class Claimant {
   void prove_ended(const claims::Holder& holder);
   void write_claim();
   void on_obstacle(cluster::ClaimObstacle obstacle);
+  void make(CallQueue::Call call, Storage::Done done);
   // Marks a call as under way, and returns its callback.
   template <typename Handler>
   auto then(Handler handler);
@@ -186,20 +206,23 @@ class Claimant {
   std::optional<Journal> journal_to_check_;
   std::vector<std::string> disks_to_check_;
   bool is_new_here_ = false;
+  bool is_real_guest_ = false;
   bool checking_ = false;
   // These are kNever until the next `advance`.
   Time checking_since_ = kNever;
   Time unready_since_ = kNever;
   Time announced_at_ = kNever;
-  // The claim that names the process alone, if a draft of it may exist; and whether it does.
-  std::string draft_;
-  bool is_drafted_ = false;
+  // The call that writes it can tell from this whether it is still wanted, even once this object has gone.
+  std::shared_ptr<Draft> draft_;
   // The process may be named by an earlier run's token; and one that was has ended, which the registry has to say.
   bool adopted_;
   bool dropped_ = false;
 
   uint64_t number_ = 0;
   claims::Claim newest_;
+  uint64_t expected_number_ = 0;
+  // The last search from that number has failed.
+  bool doubts_expected_ = false;
   // That claim is recent enough to act on.
   bool current_ = false;
   // It was read for the present question. One that is only remembered may have been followed by another host's.
@@ -225,6 +248,8 @@ class Claimant {
   std::optional<EarlierClaim> earlier_;
 
   bool calling_ = false;
+  // While its call is in the queue: how many answers that had had when this last looked.
+  std::optional<uint64_t> queues_answers_;
   Time slow_at_ = kNever;
   Retry retry_;
   cluster::ClaimObstacle obstacle_;

@@ -36,20 +36,34 @@ void MemoryStorage::read_newest(std::string folder, uint64_t known, Done done) {
     uint64_t number = known;
     while (files.contains(prefix + std::to_string(number + 1))) ++number;
     if (number == 0) return Result{.status = Status::kAbsent};
-    return Result{.status = Status::kOk, .number = number, .content = files.at(prefix + std::to_string(number))};
+    const auto file = files.find(prefix + std::to_string(number));
+    if (file == files.end()) return Result{.error = prefix + std::to_string(number) + " has gone"};
+    return Result{.status = Status::kOk, .number = number, .content = file->second};
   };
   schedule(std::move(operation), std::move(done));
 }
 
-void MemoryStorage::write_draft(std::string draft, std::string content, Done done) {
-  create(std::move(draft), std::move(content), std::move(done));
+void MemoryStorage::write_draft(std::string draft, std::string content, uint64_t known, Done done) {
+  auto operation = [&files = files_, draft = std::move(draft), content = std::move(content), known] {
+    Result result{.status = Status::kOk};
+    if (known != 0) {
+      const auto file = files.find(draft.substr(0, draft.rfind('/') + 1) + std::to_string(known));
+      if (file == files.end()) return Result{.status = Status::kAbsent};
+      result.content = file->second;
+    }
+    files[draft] = content;
+    return result;
+  };
+  schedule(std::move(operation), std::move(done));
 }
 
-void MemoryStorage::publish(std::string draft, std::string path, Done done) {
-  auto operation = [&files = files_, draft = std::move(draft), path = std::move(path)] {
+void MemoryStorage::publish(std::string draft, std::string path, bool in_pause, Done done) {
+  auto operation = [&files = files_, draft = std::move(draft), path = std::move(path), in_pause] {
     const auto file = files.find(draft);
     if (file == files.end()) return Result{.error = draft + " has gone"};
-    return Result{.status = files.try_emplace(path, file->second).second ? Status::kOk : Status::kExists};
+    const bool is_new = files.try_emplace(path, file->second).second;
+    if (!in_pause) files.erase(draft);
+    return Result{.status = is_new ? Status::kOk : Status::kExists};
   };
   schedule(std::move(operation), std::move(done));
 }

@@ -18,8 +18,8 @@ class MemoryStorage : public Storage {
   void extend(std::string path, uint64_t size, Done done) override;
   void read(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
-  void write_draft(std::string draft, std::string content, Done done) override;
-  void publish(std::string draft, std::string path, Done done) override;
+  void write_draft(std::string draft, std::string content, uint64_t known, Done done) override;
+  void publish(std::string draft, std::string path, bool in_pause, Done done) override;
   void discard(std::string draft) override;
   void rehearse(std::string folder, std::function<void(Rehearsed)> done) override;
   // It has no locks, but takes a file IMAGE.lock for one.

@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/lifetime.h"
 #include "baton/claims.pb.h"
+#include "storage/call_queue.h"
 #include "storage/former_name.h"
 #include "storage/mount.h"
 #include "storage/pause_timer.h"
@@ -69,6 +70,7 @@ class Registry {
   Storage& storage() const { return storage_; }
   Mount& mount() { return mount_; }
   PauseTimer& pause_timer() { return pause_timer_; }
+  CallQueue& call_queue() { return call_queue_; }
   Listener& listener() const { return listener_; }
   const HostName& host() const { return host_; }
 
@@ -101,6 +103,7 @@ class Registry {
   uint64_t last_token_;
   Mount mount_;
   PauseTimer pause_timer_;
+  CallQueue call_queue_;
   claims::Runs::Run run_;
   std::set<std::string> dropped_;
   // Earlier runs of this host.

@@ -68,10 +68,13 @@ class Storage {
   // If `known` is 0 it also fails where this host could not create a file, since a host takes a VM on after that read.
   virtual void read_newest(std::string folder, uint64_t known, Done done) = 0;
 
-  // `create` in two steps, so that a pause waits only for the second, which goes ahead of other calls. The draft has a
-  // new name in the file's folder. Publish it at most once, and discard it in the end.
-  virtual void write_draft(std::string draft, std::string content, Done done) = 0;
-  virtual void publish(std::string draft, std::string path, Done done) = 0;
+  // `create` in two steps, of which the first commits the caller to nothing. The draft has a new name in the file's
+  // folder. With kOk, the answer has the content of that folder's file `known`. It is kAbsent, and there is no draft,
+  // if that file has gone. A `known` of 0 is as for `read_newest`.
+  virtual void write_draft(std::string draft, std::string content, uint64_t known, Done done) = 0;
+  // At most once for a draft. In a pause it goes ahead of other calls, and leaves the draft to be discarded. So may a
+  // call that fails.
+  virtual void publish(std::string draft, std::string path, bool in_pause, Done done) = 0;
   virtual void discard(std::string draft) = 0;
   // Makes each kind of request that a pause does, in that folder, and leaves nothing behind.
   virtual void rehearse(std::string folder, std::function<void(Rehearsed)> done) = 0;
@@ -82,7 +85,7 @@ class Storage {
   // The content says why this host's mount cannot keep Baton's promises, and what to do. It is empty if it can.
   virtual void examine_mount(Done done) = 0;
   // From now on a call fails, and `on_change` is called too, if the folder has another id. With `sound`, so does a
-  // search from 0 if the mount has become one to refuse. Calls on the two ids' files, and examine_mount, are exempt.
+  // call from 0 if the mount has become one to refuse. Calls on the two ids' files, and examine_mount, are exempt.
   virtual void expect(std::string /*id*/, bool /*sound*/, std::function<void()> /*on_change*/) {}
 };
 

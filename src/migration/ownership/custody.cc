@@ -264,8 +264,8 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
     open ? source_->on_record(record().attempt(), view_.pause_held(), actions)
          : source_->on_record_closed(now, actions);
     const bool storage_works = !claim_.is_checking() || claim_.has_heard_lately(now);
-    source_->on_claim(source_->wants_claim() && claim_.shares_with(successor()) && storage_works,
-                      claim_.obstacle().why());
+    const bool is_shared = source_->wants_claim() && claim_.shares_with(successor()) && storage_works;
+    source_->on_claim(is_shared ? std::optional{claim_.number()} : std::nullopt, claim_.obstacle().why());
     due = source_->advance(now, flow, actions);
     if (source_->granted() && !open && owns()) source_->on_refused(now);
     const bool is_stuck = unresponsive_ && source_->awaits_last_answer();

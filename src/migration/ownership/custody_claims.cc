@@ -27,6 +27,8 @@ bool is_as_recovered(const cluster::VmRecord& record) {
 Time Custody::advance_claim(Time now, Actions& actions) {
   claim_.keep_checking(needs_storage_soon());
   claim_.set_new_here(record().epoch_run() == 0);
+  claim_.set_real_guest(hypervisor::is_real_guest(record().spec()));
+  claim_.expect_shared_claim(destination_ ? destination_->shared_claim() : 0);
   claim_.set_reported_ends(record().leftovers());
   // Only a record from a backup can be older than another VM's claim on its name.
   claim_.look_back_for(is_as_recovered(record()) ? record().id() : 0, record().backed_up().stopped());
@@ -62,7 +64,7 @@ void Custody::pass_on_timing(Time now) {
 Need Custody::claim_needed_to_arrive() const {
   if (destination_ && destination_->takes_over()) return Need::kTakeOver;
   if (!destination_ || !destination_->expects_shared_claim() || !claim_.receiver()) return Need::kReceive;
-  return destination_->claims_first() ? Need::kDraft : Need::kSeeShared;
+  return destination_->claims_first() ? Need::kPrepareTakeOver : Need::kSeeShared;
 }
 
 Need Custody::claim_needed() const {

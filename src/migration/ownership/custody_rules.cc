@@ -171,6 +171,7 @@ Custody::Wish Custody::receive(Actions& actions) {
 Custody::Wish Custody::with_process(Time now, Actions& actions) {
   if (!record_describes_process()) return leave_unrecorded(actions);
   if (record().epoch() > standing_.epoch()) {
+    claim_.on_replaced(record());
     kill(given_up() ? "" : "another process has the right to run the VM", actions);
     return std::nullopt;
   }

@@ -144,6 +144,7 @@ bool Destination::take_frame(const peer::Frame& frame, uint32_t channel, Actions
     case peer::Frame::kTurnRequest:
       turn_ = Turn{frame.turn_request()};
       asked_for_a_turn_ = true;
+      shared_claim_ = frame.turn_request().shared_claim();
       ++catching_up_;
       actions.to_vm(attempt_).mutable_catch_up();
       return true;
@@ -269,9 +270,11 @@ void Destination::run(Actions& actions) {
   *actions.to_vm(attempt_).mutable_run() = finish_->seal();
 }
 
+// Claims that are made at once wait for each other at the storage, so a turn lasts until its claim has been made.
 std::optional<Destination::TurnWish> Destination::turn_wish() const {
-  if (!turn_ || stage_ != Stage::kReceiving || (catching_up_ > 0 && turn_->kept_until == kNever)) return std::nullopt;
-  return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us()), pause_budget_, stop_time_};
+  const bool is_wanted = stage_ == Stage::kReceiving || (claims_first_ && in_pause() && stage_ < Stage::kProbing);
+  if (!turn_ || !is_wanted || (catching_up_ > 0 && turn_->kept_until == kNever)) return std::nullopt;
+  return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us()) + claim_time_, pause_budget_, stop_time_};
 }
 
 bool Destination::in_pause() const {

@@ -28,7 +28,7 @@ class Destination {
   // For which a turn is kept from its source; see `on_turn`.
   static constexpr Duration kLongestHold = 400ms;
 
-  // The source wants to pause, and would need this host's link for about `transfer`.
+  // The source wants to pause, and would need this host's link and storage for about `transfer`.
   struct TurnWish {
     uint64_t number = 0;
     Duration transfer{};
@@ -85,6 +85,8 @@ class Destination {
   bool has_asked_for_a_turn() const { return asked_for_a_turn_; }
   // The source has written a claim that names this copy too.
   bool expects_shared_claim() const { return asked_for_a_turn_ && source_writes_claims_; }
+  // Its number, or 0 if the source has not said.
+  uint64_t shared_claim() const { return shared_claim_; }
   bool claims_first() const { return claims_first_; }
   // For the source, with its turn.
   void set_claim_time(Duration time) { claim_time_ = time; }
@@ -157,6 +159,7 @@ class Destination {
   bool source_writes_claims_ = false;
   bool claims_first_ = false;
   bool asked_for_a_turn_ = false;
+  uint64_t shared_claim_ = 0;
   Duration claim_time_{};
   Stage stage_ = Stage::kLaunching;
   // From the first offer.

@@ -364,7 +364,7 @@ void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions
   if (attempt.unwanted() && stage_ < Stage::kPausing) end(destination_cordoned(attempt.destination()), actions);
 }
 
-void Source::on_claim(bool shared, const std::string& obstacle) {
+void Source::on_claim(std::optional<uint64_t> shared, const std::string& obstacle) {
   claimed_ = shared;
   claim_obstacle_ = obstacle;
 }

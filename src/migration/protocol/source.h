@@ -33,8 +33,8 @@ class Source {
   // The record, while it holds this attempt; and once it no longer does.
   void on_record(const cluster::Attempt& attempt, bool pause_held, Actions& actions);
   void on_record_closed(Time now, Actions& actions);
-  // Whether the VM's newest claim names both ends, without which it does not pause; and any obstacle to that.
-  void on_claim(bool shared, const std::string& obstacle);
+  // The number of the VM's newest claim if that names both ends, without which it does not pause; and any obstacle.
+  void on_claim(std::optional<uint64_t> shared, const std::string& obstacle);
   // What a pause would wait for the storage as this host gives up its locks.
   void set_lock_time(Duration time) { lock_time_ = time; }
   // It has given up, and the record says that the VM stays here.
@@ -196,7 +196,7 @@ class Source {
   bool armed_ = false;
   bool awaits_voters_ = false;
   bool wants_claim_ = false;
-  bool claimed_ = false;
+  std::optional<uint64_t> claimed_;
   std::string claim_obstacle_;
   // What the destination needs for its claim in the pause, as of its latest turn; and whether that was too long.
   Duration claim_time_{};

@@ -238,6 +238,7 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
     peer::TurnRequest& request = *actions.to_peer(attempt_).mutable_turn_request();
     request.set_number(turn_->number);
     request.set_needs_quiet(flow_.lossy || grant_needs_quiet(situation));
+    request.set_shared_claim(claimed_.value_or(0));
     request.set_transfer_us(to_us(transfer));
     request.set_budget_us(to_us(limits_.pause_budget + host_.tick));
     return kNever;

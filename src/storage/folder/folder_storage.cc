@@ -28,7 +28,7 @@ constexpr Duration kLongestIdle = 5s;
 
 // Its timing must meet the same queues.
 bool is_part_of_a_pause(const DiskCall& call) {
-  return call.kind == DiskCall::kStoragePublish || call.kind == DiskCall::kStorageRehearse;
+  return (call.kind == DiskCall::kStoragePublish && call.number != 0) || call.kind == DiskCall::kStorageRehearse;
 }
 
 Result failure(const std::string& why) {
@@ -163,12 +163,12 @@ void FolderStorage::read_newest(std::string folder, uint64_t known, Done done) {
   call({.kind = DiskCall::kStorageReadNewest, .number = known}, folder, "", std::move(done));
 }
 
-void FolderStorage::write_draft(std::string draft, std::string content, Done done) {
-  call({DiskCall::kStorageWriteDraft}, draft, content, std::move(done));
+void FolderStorage::write_draft(std::string draft, std::string content, uint64_t known, Done done) {
+  call({.kind = DiskCall::kStorageWriteDraft, .number = known}, draft, content, std::move(done));
 }
 
-void FolderStorage::publish(std::string draft, std::string path, Done done) {
-  call({DiskCall::kStoragePublish}, path, draft, std::move(done));
+void FolderStorage::publish(std::string draft, std::string path, bool in_pause, Done done) {
+  call({.kind = DiskCall::kStoragePublish, .number = in_pause ? 1U : 0U}, path, draft, std::move(done));
 }
 
 void FolderStorage::discard(std::string draft) {

@@ -38,8 +38,8 @@ class FolderStorage final : public Storage {
   void read(std::string path, Done done) override;
   void look_for(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
-  void write_draft(std::string draft, std::string content, Done done) override;
-  void publish(std::string draft, std::string path, Done done) override;
+  void write_draft(std::string draft, std::string content, uint64_t known, Done done) override;
+  void publish(std::string draft, std::string path, bool in_pause, Done done) override;
   void discard(std::string draft) override;
   void rehearse(std::string folder, std::function<void(Rehearsed)> done) override;
   void look_for_lock(std::string image, std::string vm, Done done) override;

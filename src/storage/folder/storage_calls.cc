@@ -62,7 +62,8 @@ std::string check_folder(const Folder& folder, const Request& request) {
     folder.require(request.cluster);
     return describe_wrong_storage(found.empty() ? "without an id" : found, request.storage_id);
   }
-  const bool takes_a_vm_on = request.kind == DiskCall::kStorageReadNewest && request.number == 0;
+  const bool takes_a_vm_on =
+      (request.kind == DiskCall::kStorageReadNewest || request.kind == DiskCall::kStorageWriteDraft) && request.number == 0;
   return request.sound && takes_a_vm_on ? folder.mount_refusal() : "";
 }
 
@@ -73,6 +74,21 @@ Result read_newest(const Folder& folder, const Request& request) {
   const fs::path path = request.path / std::to_string(number);
   if (std::optional<std::string> content = folder.read_constant(path)) return {kOk, number, std::move(*content)};
   return {.error = path.string() + " has gone from the storage, or its mount answers from a cache"};
+}
+
+Result write_draft(const Folder& folder, const Request& request) {
+  std::optional<std::string> known = "";
+  if (request.number != 0) known = folder.read_constant(request.path.parent_path() / std::to_string(request.number));
+  if (!known) return {kAbsent};
+  folder.write_draft(request.path, request.content);
+  return {.status = kOk, .content = std::move(*known)};
+}
+
+Result publish(const Folder& folder, const Request& request) {
+  const bool is_new = folder.publish(request.content, request.path);
+  const bool in_pause = request.number != 0;
+  if (!in_pause) folder.discard(request.content);
+  return {is_new ? kOk : kExists};
 }
 
 Result rehearse(const Folder& folder, const fs::path& path, Time began) {
@@ -117,10 +133,9 @@ Result carry_out(const Request& request) {
     case DiskCall::kStorageExtend:
       return {kOk, folder.extend(request.path, request.number)};
     case DiskCall::kStoragePublish:
-      return {folder.publish(request.content, request.path) ? kOk : kExists};
+      return publish(folder, request);
     case DiskCall::kStorageWriteDraft:
-      folder.write_draft(request.path, request.content);
-      return {kOk};
+      return write_draft(folder, request);
     case DiskCall::kStorageDiscard:
       folder.discard(request.path);
       return {kOk};

@@ -158,14 +158,14 @@ TEST_F(FolderStorageTest, AnotherStorageOfTheClusterIsNeitherReadNorWritten) {
 TEST_F(FolderStorageTest, ADraftIsPublishedUnlessTheNameIsTaken) {
   const auto draft_and_publish = [&](const std::string& content) {
     const std::string draft = "vms/db/.draft-" + content;
-    EXPECT_EQ(await(std::bind_front(&Storage::write_draft, &storage_, draft, content)).status, kOk);
-    return await(std::bind_front(&Storage::publish, &storage_, draft, "vms/db/1")).status;
+    EXPECT_EQ(await(std::bind_front(&Storage::write_draft, &storage_, draft, content, 0)).status, kOk);
+    return await(std::bind_front(&Storage::publish, &storage_, draft, "vms/db/1", true)).status;
   };
   EXPECT_EQ(draft_and_publish("one"), kOk);
   EXPECT_EQ(draft_and_publish("two"), kExists);
   Folder(root_).discard("vms/db/.draft-one");
   EXPECT_EQ(read("vms/db/1").content, "one");
-  EXPECT_EQ(await(std::bind_front(&Storage::publish, &storage_, "vms/db/.draft-one", "vms/db/2")).status, kFailed);
+  EXPECT_EQ(await(std::bind_front(&Storage::publish, &storage_, "vms/db/.draft-one", "vms/db/2", true)).status, kFailed);
 }
 
 TEST_F(FolderStorageTest, ARehearsalLeavesNothing) {
