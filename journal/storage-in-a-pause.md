@@ -1,6 +1,6 @@
 # The storage in a pause
 
-**The problem.** An independent stress test gave each host a FUSE mount that models one file server (`tests/reproductions/rig/slow_mount.c`). At 14 ms a request, a real guest's
+**The problem.** An independent stress test gave each host a FUSE mount that models one file server (`tools/workload/machine/slow_mount.c`). At 14 ms a request, a real guest's
 pause took 319 to 461 ms, with 16 to 21 predicted: it made about 21 requests, and 12 to 15 were timed. At 200 requests a second, a drain of 16 idle guests moved 0, 8 and 1 of them
 in 45 s, with about 9,000 requests, since each waiting guest had both its hosts search for its claim every second. On real NFSv3 in its period of grace, writes were fast and locks hung.
 

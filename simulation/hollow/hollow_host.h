@@ -21,6 +21,7 @@ struct Commons {
   std::vector<std::string> controllers;
   std::filesystem::path test_points;
   std::mt19937_64 random;
+  FileServer file_server{};
 };
 
 // It must outlive the running of the event loop.
@@ -59,7 +60,7 @@ class HollowHost {
   model::Hypervisor hypervisor_;
   std::unique_ptr<Machine> machine_;
   PrivateStorage::Files files_;
-  PrivateStorage storage_{files_, lane_, witness_.cluster()};
+  PrivateStorage storage_{files_, commons_.file_server, lane_, witness_.cluster()};
   std::unique_ptr<Run> run_;
 };
 

@@ -133,6 +133,11 @@ class Process {
   }
 
   std::string obey(const Order& order) {
+    if (order.action() == Order::COUNT_STORAGE_REQUESTS) return std::to_string(commons_.file_server.requests());
+    if (order.action() == Order::SET_STORAGE) {
+      commons_.file_server.set_speed(order.storage_delay_ms(), order.storage_requests_s());
+      return "ok";
+    }
     const auto host = hosts_.find(order.host());
     if (host == hosts_.end()) return "this process has no host named " + order.host();
     host->second.obey(order);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/ids.h"
+#include "simulation/hollow/file_server.h"
 #include "simulation/hollow/timeline.h"
 #include "storage/memory_storage.h"
 
@@ -10,11 +11,9 @@ namespace baton::hollow {
 
 class PrivateStorage final : public storage::MemoryStorage {
  public:
-  static constexpr Duration kDelay = 2ms;
-
   // `cluster` is set by the time of the first call.
-  PrivateStorage(Files& files, Timeline::Lane& lane, const ClusterId& cluster)
-      : MemoryStorage(files), lane_(lane), cluster_(cluster) {}
+  PrivateStorage(Files& files, FileServer& server, Timeline::Lane& lane, const ClusterId& cluster)
+      : MemoryStorage(files), server_(server), lane_(lane), cluster_(cluster) {}
 
   // What other hosts or an operator would have written is taken to exist, such as a note that a process has ended.
   void read(std::string path, Done done) override {
@@ -22,15 +21,19 @@ class PrivateStorage final : public storage::MemoryStorage {
     std::string content;
     if (path == storage::kClusterIdFile) content = cluster_.value;
     if (path == storage::kStorageIdFile) content = "hollow";  // One id for all, so that VMs may move between them.
-    schedule([content] { return storage::Result{.status = storage::Result::Status::kOk, .content = content}; },
-             std::move(done));
+    schedule(
+        kRequestsToRead,
+        [content] { return storage::Result{.status = storage::Result::Status::kOk, .content = content}; },
+        std::move(done));
   }
 
  private:
-  void schedule(Operation operation, Done done) override {
-    lane_.at(lane_.now() + kDelay, [operation = std::move(operation), done = std::move(done)] { done(operation()); });
+  void schedule(int requests, Operation operation, Done done) override {
+    lane_.at(server_.book(lane_.now(), requests),
+             [operation = std::move(operation), done = std::move(done)] { done(operation()); });
   }
 
+  FileServer& server_;
   Timeline::Lane& lane_;
   const ClusterId& cluster_;
 };

@@ -9,7 +9,7 @@ void MemoryStorage::create(std::string path, std::string content, Done done) {
   auto operation = [&files = files_, path = std::move(path), content = std::move(content)] {
     return Result{.status = files.try_emplace(path, content).second ? Status::kOk : Status::kExists};
   };
-  schedule(std::move(operation), std::move(done));
+  schedule(10, std::move(operation), std::move(done));
 }
 
 void MemoryStorage::extend(std::string path, uint64_t size, Done done) {
@@ -19,7 +19,7 @@ void MemoryStorage::extend(std::string path, uint64_t size, Done done) {
     if (file.size() < size) file.resize(size);
     return Result{.status = Status::kOk, .number = file.size()};
   };
-  schedule(std::move(operation), std::move(done));
+  schedule(5, std::move(operation), std::move(done));
 }
 
 void MemoryStorage::read(std::string path, Done done) {
@@ -28,7 +28,7 @@ void MemoryStorage::read(std::string path, Done done) {
     if (file == files.end()) return Result{.status = Status::kAbsent};
     return Result{.status = Status::kOk, .content = file->second};
   };
-  schedule(std::move(operation), std::move(done));
+  schedule(kRequestsToRead, std::move(operation), std::move(done));
 }
 
 void MemoryStorage::read_newest(std::string folder, uint64_t known, Done done) {
@@ -40,7 +40,7 @@ void MemoryStorage::read_newest(std::string folder, uint64_t known, Done done) {
     if (file == files.end()) return Result{.error = prefix + std::to_string(number) + " has gone"};
     return Result{.status = Status::kOk, .number = number, .content = file->second};
   };
-  schedule(std::move(operation), std::move(done));
+  schedule(5, std::move(operation), std::move(done));
 }
 
 void MemoryStorage::write_draft(std::string draft, std::string content, uint64_t known, Done done) {
@@ -54,7 +54,7 @@ void MemoryStorage::write_draft(std::string draft, std::string content, uint64_t
     files[draft] = content;
     return result;
   };
-  schedule(std::move(operation), std::move(done));
+  schedule(known == 0 ? 5 : 7, std::move(operation), std::move(done));
 }
 
 void MemoryStorage::publish(std::string draft, std::string path, bool in_pause, Done done) {
@@ -65,7 +65,7 @@ void MemoryStorage::publish(std::string draft, std::string path, bool in_pause, 
     if (!in_pause) files.erase(draft);
     return Result{.status = is_new ? Status::kOk : Status::kExists};
   };
-  schedule(std::move(operation), std::move(done));
+  schedule(in_pause ? 4 : 5, std::move(operation), std::move(done));
 }
 
 void MemoryStorage::discard(std::string draft) {
@@ -73,16 +73,18 @@ void MemoryStorage::discard(std::string draft) {
     files.erase(draft);
     return Result{.status = Status::kOk};
   };
-  schedule(std::move(operation), [](const Result&) {});
+  schedule(1, std::move(operation), [](const Result&) {});
 }
 
 void MemoryStorage::rehearse(std::string /*folder*/, std::function<void(Rehearsed)> done) {
-  schedule([] { return Result{.status = Status::kOk}; },
-           [done = std::move(done)](const Result& result) { done({.error = result.error}); });
+  schedule(
+      12, [] { return Result{.status = Status::kOk}; },
+      [done = std::move(done)](const Result& result) { done({.error = result.error}); });
 }
 
 void MemoryStorage::examine_mount(Done done) {
-  schedule([refusal = mount_refusal] { return Result{.status = Status::kOk, .content = refusal}; }, std::move(done));
+  schedule(
+      2, [refusal = mount_refusal] { return Result{.status = Status::kOk, .content = refusal}; }, std::move(done));
 }
 
 }  // namespace baton::storage

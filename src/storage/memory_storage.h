@@ -35,7 +35,10 @@ class MemoryStorage : public Storage {
   // Takes effect when it is called. It needs only the files, and so may outlive this object.
   using Operation = std::function<Result()>;
 
-  virtual void schedule(Operation operation, Done done) = 0;
+  static constexpr int kRequestsToRead = 4;
+
+  // `requests`: how many FolderStorage makes of a server for that call, if nothing is cached and a search ends at once.
+  virtual void schedule(int requests, Operation operation, Done done) = 0;
 
  private:
   Files& files_;

@@ -57,8 +57,9 @@ class ScriptedHost final : private MemoryStorage, private Registry::Listener {
   // A process that it has not adopted holds a lock under this id.
   uint32_t hidden_lock_id;
   bool hung = false;
-  // How many calls it has made.
+  // How many calls it has made, and what they would ask of a server.
   size_t calls = 0;
+  int requests = 0;
   // What a rehearsal finds.
   Duration one_lock{};
   // Calls fail, and have no effect until they are landed.
@@ -72,8 +73,9 @@ class ScriptedHost final : private MemoryStorage, private Registry::Listener {
       done({.one_lock = one_lock, .error = rehearsed.error});
     });
   }
-  void schedule(Operation operation, Done done) override {
+  void schedule(int count, Operation operation, Done done) override {
     ++calls;
+    requests += count;
     calls_.emplace_back([this, operation = std::move(operation), done = std::move(done)] {
       if (!failing) return done(operation());
       failed_.push_back(operation);

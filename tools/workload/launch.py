@@ -37,11 +37,12 @@ def launch(plan, programs, out, alongside=None):
 
 
 def _needs_namespaces(plan):
-    """For capping, delaying or breaking real links, and for the loop mounts of disks that lose power."""
+    """For capping, delaying or breaking real links, and for the mounts of a slow storage and of disks that lose power."""
     workload = plan.workload
     capped = any(host.group.link_mbit or workload.network.rack_uplink_mbit for host in plan.real_hosts)
     on_real_nodes = [fault for fault in workload.faults if plan.real_hosts or fault.target in schema.CONTROL_TARGETS]
-    emulated = bool(plan.real_guests) or capped or delay.is_needed(workload.network)
+    has_mounts = bool(plan.real_hosts) and workload.storage.is_slow
+    emulated = bool(plan.real_guests) or has_mounts or capped or delay.is_needed(workload.network)
     return emulated or any(fault.kind in (*schema.NETWORK_FAULTS, "power_loss") for fault in on_real_nodes)
 
 

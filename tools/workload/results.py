@@ -43,6 +43,7 @@ def _lines(summary):
     yield "API", _spread(summary["api_ms"], "ms")
     yield "races", _say(summary, stale_acks="{} stale acknowledgments", pauses_undone="{} pauses undone")
     yield "cost", _say(summary, sent_over_state="sent {:.2f} times the state", cpu_s_per_gib="{:.2f} CPU s a GiB")
+    yield "storage", _say(summary, storage_requests="{} requests")
     yield "memory", _say(summary["peak_rss_mib"], agent="agent {:.0f} MiB", controller="controller {:.0f} MiB")
     yield "faults", _say(summary, faults="{} struck", faults_missed="{} found nothing to strike")
     yield "logs", _say(

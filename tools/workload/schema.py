@@ -66,6 +66,16 @@ class Network:
 
 
 @table
+class Storage:
+    delay_ms: float = key(0, most=60_000)
+    requests_s: int = key(0, most=1e9)
+
+    @property
+    def is_slow(self):
+        return bool(self.delay_ms or self.requests_s)
+
+
+@table
 class HostGroup:
     group: str = key(pattern=NAME)
     count: int = key(1, least=1)
@@ -243,6 +253,7 @@ class Workload:
     api_clients: int = 0
     api_hedge_ms: float = 25
     network: Network = Network()
+    storage: Storage = Storage()
     hosts: tuple[HostGroup, ...] = key()
     vms: tuple[VmGroup, ...] = ()
     actions: tuple[Action, ...] = ()

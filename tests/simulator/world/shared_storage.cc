@@ -3,7 +3,7 @@
 
 namespace baton::simulator {
 
-void SharedStorage::schedule(Operation operation, Done done) {
+void SharedStorage::schedule(int /*requests*/, Operation operation, Done done) {
   const Time arrives = server_.now() + random_.up_to(weather.latency);
   server_.at(arrives, [this, operation = std::move(operation), done = std::move(done)] {
     storage::Result result{.error = "the connection was lost"};

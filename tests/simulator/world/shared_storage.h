@@ -25,7 +25,7 @@ class SharedStorage final : public storage::MemoryStorage {
   Weather weather;
 
  private:
-  void schedule(Operation operation, Done done) override;
+  void schedule(int requests, Operation operation, Done done) override;
 
   Executor server_;
   Executor& agent_;

@@ -53,6 +53,7 @@ def compute(timeline):
         "unexplained_errors": list(complaints.unexplained_errors(timeline)),
         "sound_hosts_called_unreachable": complaints.sound_hosts_called_unreachable(timeline),
         **_cost(timeline, completed),
+        "storage_requests": next((event["requests"] for event in timeline.events["storage"]), None),
         "peak_rss_mib": {"agent": _peak_rss(timeline, "host"), "controller": _peak_rss(timeline, "controller")},
         "control_plane": control_plane.compute(timeline),
     }

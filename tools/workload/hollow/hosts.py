@@ -20,6 +20,7 @@ class Orders:
         self._unsent = bytearray()
         self._half_answer = b""
         self._exchanging = None
+        self._count = 0
 
     def give(self, **order):
         if not self._socket:
@@ -31,6 +32,12 @@ class Orders:
         self._exchange()
         if not self._exchanging or self._exchanging.done():
             self._exchanging = asyncio.create_task(self.obeyed())
+
+    async def ask(self, **order) -> int:
+        """For an order whose answer is a number."""
+        self.give(**order)
+        await self.obeyed()
+        return self._count
 
     async def obeyed(self):
         """This runs even if nobody waits for it: the process reads no more orders while its answers are unread."""
@@ -49,8 +56,11 @@ class Orders:
         with contextlib.suppress(BlockingIOError):
             text += self._socket.recv(1 << 16) if self._unanswered else b""
         *answers, self._half_answer = text.split(b"\n")
-        if refusals := set(answers) - {b"ok"}:
-            raise RuntimeError(f"{self.path} refused an order: {refusals}")
+        for answer in answers:
+            if answer.isdigit():
+                self._count = int(answer)
+            elif answer != b"ok":
+                raise RuntimeError(f"{self.path} refused an order: {answer}")
         self._unanswered -= len(answers)
         return self._unanswered
 

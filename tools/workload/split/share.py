@@ -65,6 +65,7 @@ def _check(plan, arguments):
         ("faults", workload.faults),
         ("rollout", any(isinstance(action, schema.Rollout) for action in workload.actions)),
         *((f"network.{key}", getattr(workload.network, key)) for key in _EMULATED_NETWORK_KEYS),
+        ("storage", workload.storage.is_slow),
         ("hosts.link_mbit", any(group.link_mbit for group in workload.hosts)),
         ("hosts.hollow", any(group.hollow for group in workload.hosts)),
     ):

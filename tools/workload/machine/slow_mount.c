@@ -62,6 +62,7 @@ static int on_read(const char*, char* to, size_t size, off_t at, Info* info) { r
 static int on_write(const char*, const char* from, size_t size, off_t at, Info* info) { return serve(kWrite), result(pwrite(info->fh, from, size, at)); }
 static int on_fsync(const char*, int, Info*) { return serve(kSync), 0; }
 static int on_link(const char* from, const char* to) { return serve(kLink), result(linkat(root, in(from), root, in(to), 0)); }
+static int on_symlink(const char* target, const char* path) { return serve(kLink), result(symlinkat(target, root, in(path))); }
 static int on_unlink(const char* path) { return serve(kUnlink), result(unlinkat(root, in(path), 0)); }
 static int on_mkdir(const char* path, mode_t mode) { return serve(kMkdir), result(mkdirat(root, in(path), mode)); }
 static int on_release(const char*, Info* info) { return serve(kClose), close(info->fh), 0; }
@@ -81,13 +82,14 @@ static int on_readdir(const char*, void* to, fuse_fill_dir_t fill, off_t, Info* 
 
 int main(int, char** argv) {
   root = open(argv[1], O_RDONLY | O_DIRECTORY);
-  control = mmap(NULL, 1 << 16, PROT_READ | PROT_WRITE, MAP_SHARED, open(argv[3], O_RDWR), 0);
-  counts = control + 16 + 16 * atoi(argv[4]);
+  const int index = atoi(argv[4]);
+  control = mmap(NULL, 16 * (index + 2) * sizeof *control, PROT_READ | PROT_WRITE, MAP_SHARED, open(argv[3], O_RDWR), 0);
+  counts = control + 16 + 16 * index;
   prctl(PR_SET_TIMERSLACK, 1000);
   umask(0);
   const struct fuse_operations operations = {
       .init = on_init, .getattr = on_getattr, .open = on_open, .create = on_create, .read = on_read, .write = on_write,
-      .fsync = on_fsync, .link = on_link, .unlink = on_unlink, .mkdir = on_mkdir, .release = on_release, .opendir = on_opendir,
+      .fsync = on_fsync, .link = on_link, .symlink = on_symlink, .unlink = on_unlink, .mkdir = on_mkdir, .release = on_release, .opendir = on_opendir,
       .releasedir = on_releasedir, .fsyncdir = on_fsyncdir, .readlink = on_readlink, .readdir = on_readdir};
   return fuse_main(5, ((char*[]){argv[0], "-f", "-o", "allow_other,max_threads=64,max_idle_threads=64", argv[2], NULL}), &operations, NULL);
 }
