@@ -139,3 +139,16 @@ def test_a_machine_that_boots_under_another_name_is_not_cut_under_the_old_one(si
     cluster.run("fencing", "set", "--max-cuts", 5)
     site.await_hold("host-0", "SEEN_ALIVE")
     assert "its machine is now host renamed" in cluster.run("fencing", "show").stdout and not site.cuts
+
+
+def test_a_beat_slows_while_its_host_has_no_controller_and_says_so(site):
+    cluster = site.cluster
+    site.give("host-0", site.outlet("host-0"))
+    site.create_vm("host-0")
+    await_beat_of_present_run(cluster)
+    ordered_ms = int(beat(cluster)[1])
+    cluster.kill("host-0")
+    eventually(lambda: int(beat(cluster)[1]) > ordered_ms, "a slower beat", 60)
+    assert not site.cuts
+    cluster.run("up")
+    eventually(lambda: int(beat(cluster)[1]) == ordered_ms, "the usual interval", 60)

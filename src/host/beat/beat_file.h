@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <sstream>
@@ -18,6 +19,14 @@ inline constexpr const char* kBeatsFolder = "beats";
 struct BeatFile {
   // This interval gives notice of a reboot. Five such turns are the time that a machine is given to boot.
   static constexpr uint32_t kNoticeMs = 4 * 60 * 1000;
+
+  // While the controllers are down, every host beats. So the beat slows as it goes on, and says so: whoever reads it
+  // waits for five of the stated intervals. That makes a host's fence later by a third of the time that it has beaten.
+  static uint32_t slowed(uint32_t interval_ms, uint64_t beaten_for_ms) {
+    constexpr uint64_t kBeatsInTheTimeSoFar = 16;
+    constexpr uint64_t kSlowestMs = 60 * 1000;
+    return std::max<uint32_t>(interval_ms, std::min(beaten_for_ms / kBeatsInTheTimeSoFar, kSlowestMs));
+  }
 
   // 0: the beat is withdrawn, so that its standing still shows nothing.
   uint64_t run = 0;

@@ -91,14 +91,18 @@ class Beater {
     if (has_successor() && (!can_write_ || last_beat_written(run_dir_))) return false;
     if (orders_.interval_ms == 0) return !write({.stamp = now_ms});
 
-    const BeatFile beat{orders_.run, orders_.stated_interval_ms(), now_ms};
-    bool is_due = beat.run != last_.run || beat.interval_ms != last_.interval_ms;
-    if (now_ms >= std::max(orders_.beat_from_ms, last_.stamp + orders_.interval_ms)) {
+    const bool has_controller = now_ms < orders_.beat_from_ms;
+    beating_since_ms_ = has_controller ? UINT64_MAX : std::min(beating_since_ms_, now_ms);
+    BeatFile beat{orders_.run, orders_.stated_interval_ms(), now_ms};
+    bool is_due = beat.run != last_.run || beat.interval_ms != (has_controller ? last_.interval_ms : last_ordered_ms_);
+    if (!has_controller && !orders_.gives_notice)
+      beat.interval_ms = BeatFile::slowed(beat.interval_ms, now_ms - beating_since_ms_);
+    if (!has_controller && now_ms >= last_.stamp + (orders_.gives_notice ? orders_.interval_ms : last_.interval_ms)) {
       const Life vms = liveliest_vm(run_dir_);
       if (vms == Life::kGone && life_of(orders_.agent) == Life::kGone) return !write({.stamp = now_ms});
       is_due |= vms != Life::kStopped;
     }
-    if (is_due) write(beat);
+    if (is_due && write(beat)) last_ordered_ms_ = orders_.stated_interval_ms();
     return true;
   }
 
@@ -112,6 +116,9 @@ class Beater {
   const fs::path run_dir_;
   BeatOrders orders_;
   BeatFile last_;
+  // The interval that it would have stated, had it not slowed.
+  uint32_t last_ordered_ms_ = 0;
+  uint64_t beating_since_ms_ = UINT64_MAX;
   bool can_write_ = false;
   // The `beat_from_ms` of the orders that it had at the last signal.
   std::optional<uint64_t> signalled_under_;
