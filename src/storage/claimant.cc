@@ -101,6 +101,10 @@ void Claimant::record_end(const claims::End& end) {
     // It has been signed, and so a claim may name it.
     exited_.push_back({*process_, end});
   }
+  forget_process();
+}
+
+void Claimant::forget_process() {
   process_.reset();
   journal_to_check_.reset();
   disks_to_check_.clear();
@@ -128,8 +132,7 @@ void Claimant::on_replaced(const cluster::VmRecord& record) {
   const bool has_taken_over = record.owner() == destination.host() && record.epoch_run() == destination.run() &&
                               record.lineage() == destination.lineage() && record.epoch() == destination.epoch();
   if (!has_taken_over || writes_no_claims(destination) || is_same_holder(destination, *process_)) return;
-  process_.reset();
-  start_over();
+  forget_process();
 }
 
 void Claimant::on_process_ended() {
@@ -325,7 +328,8 @@ Time Claimant::check_storage(Time now) {
 
 Time Claimant::work(Time now) {
   if (current_) list_own_ends();
-  if (need_ == Need::kReceive && process_ && !announced_ && draft_ && !is_turned_away() && has_draft_of(claim_to_write())) {
+  if (need_ == Need::kReceive && process_ && !announced_ && draft_ && !is_turned_away() &&
+      has_draft_of(claim_to_write())) {
     registry_.sign(*process_);
     announced_ = true;
     announced_at_ = now;
@@ -599,7 +603,7 @@ void Claimant::write_claim() {
   const bool is_drafted = has_draft_of(*unconfirmed_);
   const bool in_pause = need_ == Need::kTakeOver;
   auto on_written = then([this, takes_draft_away = is_drafted && !in_pause](const Result& result) {
-    takes_draft_away && result.status != Status::kFailed ? draft_.reset() : discard_draft();
+    takes_draft_away&& result.status != Status::kFailed ? draft_.reset() : discard_draft();
     if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
     current_ = result.status == Status::kOk;
     // The winner is not known until it has been read.

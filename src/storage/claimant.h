@@ -163,6 +163,7 @@ class Claimant {
   const claims::Holder* with_unread_end() const;
   const claims::Holder* with_unread_stop() const;
   bool has_ended(const claims::Holder& holder) const;
+  void forget_process();
   void start_over();
   Time check_storage(Time now);
   Time work(Time now);

@@ -110,6 +110,24 @@ TEST(ArrivingGuestsPause, WaitsForOneCallWhichPublishesADraft) {
   EXPECT_EQ(host.drafts(), 0);
 }
 
+TEST(ArrivingGuestsPause, KeepsItsTurnUntilItsClaimIsMade) {
+  Host host{"b", /*real=*/true};
+  host.storage().one_lock = 1ms;
+  host.accept();
+  host.source_shares();
+  host.ask_for_turn();
+  EXPECT_GE(host.custody().destination()->turn_wish().value().transfer, 10ms);
+  host.grant_turn();
+  host.storage().hung = true;
+  host.peer("finish { seal { step: 9 digest: 42 } stream_ends: [0, 0] }");
+  host.vm("verified { step: 9 digest: 42 }");
+  host.peer("grant { step: 9 digest: 42 }");
+  EXPECT_TRUE(host.custody().destination()->turn_wish());
+  host.storage().hung = false;
+  host.wait(0s);
+  EXPECT_FALSE(host.custody().destination()->turn_wish());
+}
+
 TEST(ArrivingGuestsPause, LosesToASourceThatHasTakenTheNextClaimSinceTheDraft) {
   Host host{"b", /*real=*/true};
   host.accept();

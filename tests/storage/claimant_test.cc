@@ -251,6 +251,134 @@ TEST_F(ClaimantTest, AMigrationWritesTwoFilesAndNeedsNoWordFromTheSourceAfterThe
   EXPECT_EQ(files.size(), before + 2);
 }
 
+// As the destination's CLAIM leaves it.
+cluster::VmRecord record_of(const claims::Holder& owner) {
+  cluster::VmRecord record;
+  record.set_owner(owner.host());
+  record.set_epoch_run(owner.run());
+  record.set_lineage(owner.lineage());
+  record.set_epoch(owner.epoch());
+  return record;
+}
+
+TEST_F(ClaimantTest, AMigrationMakesAtMost30Requests) {
+  const int before = a.storage.requests + b.storage.requests;
+  const claims::Holder receiver = share();
+  b.claimant.expect_shared_claim(a.claimant.number());
+  b.try_to(Need::kSeeShared);
+  EXPECT_TRUE(b.try_to(Need::kRun));
+  a.claimant.on_replaced(record_of(receiver));
+  a.lose_process();
+  EXPECT_TRUE(a.claimant.settled());
+  EXPECT_LE(a.storage.requests + b.storage.requests - before, 30);
+}
+
+TEST_F(ClaimantTest, ASourceThatIsReplacedByAnyButItsDestinationWritesItsEnd) {
+  claims::Holder other = share();
+  b.lose_process();
+  other.set_run(21);
+  a.claimant.on_replaced(record_of(other));
+  a.lose_process();
+  EXPECT_TRUE(c.try_to(Need::kStart));
+}
+
+TEST_F(ClaimantTest, ADestinationFindsTheSharedClaimWhateverNumberItIsTold) {
+  share();
+  b.claimant.expect_shared_claim(1000);
+  b.try_to(Need::kSeeShared);
+  EXPECT_TRUE(b.claimant.holds());
+}
+
+TEST_F(ClaimantTest, ASourceDoesNotShareAClaimThatItOnlyRemembers) {
+  c.storage.fenced = {{"a", 10}};
+  ASSERT_TRUE(c.try_to(Need::kStart));
+  a.try_to(Need::kShare, accept());
+  EXPECT_EQ(a.refused_by_run(), 30);
+  EXPECT_FALSE(files.contains("vms/db/3"));
+}
+
+TEST_F(ClaimantTest, ASourceLeavesNoGapOnAStorageThatHasLostItsClaims) {
+  files.erase("vms/db/1");
+  share();
+  EXPECT_TRUE(files.contains("vms/db/1"));
+  EXPECT_FALSE(files.contains("vms/db/2"));
+}
+
+TEST_F(ClaimantTest, ASourceDoesNotFollowAnotherClaimOfTheNumberThatItRemembers) {
+  files.erase("vms/db/1");
+  ASSERT_TRUE(c.try_to(Need::kStart));
+  a.try_to(Need::kShare, accept());
+  EXPECT_EQ(a.refused_by_run(), 30);
+}
+
+TEST_F(ClaimantTest, ASourceWhoseStorageFailsBeforeItSharesIsLeftWithNothingToWrite) {
+  const claims::Holder receiver = accept();
+  a.storage.failing = true;
+  a.try_to(Need::kShare, receiver);
+  EXPECT_TRUE(a.try_to(Need::kRun));
+  EXPECT_TRUE(a.claimant.settled());
+}
+
+TEST_F(ClaimantTest, ADraftThatIsWrittenAfterItsClaimantHasGoneIsDiscarded) {
+  const size_t before = files.size();
+  {
+    Claimant gone{b.storage.registry(), VmName{"web"}, /*adopted=*/false};
+    gone.on_process(copy_of(1));
+    gone.advance({}, Need::kReceive, {});
+  }
+  while (b.storage.answer_one()) {
+  }
+  EXPECT_EQ(files.size(), before);
+}
+
+class ArrivingGuests : public ClaimantTest {
+ protected:
+  ArrivingGuests() {
+    for (int number = 0; number < 20; ++number) {
+      Claimant& guest = guests.emplace_back(b.storage.registry(), VmName{std::to_string(number)}, /*adopted=*/false);
+      guest.on_process(copy_of(2));
+      guest.set_real_guest(true);
+    }
+  }
+  void advance_all() {
+    for (Claimant& guest : guests) guest.advance(b.now, Need::kReceive, {});
+  }
+
+  std::deque<Claimant> guests;
+};
+
+TEST_F(ArrivingGuests, MakeOneCallAtATimeAndDoNotTakeTheWaitForAHang) {
+  const size_t before = b.storage.calls;
+  for (size_t answered = 0; answered < guests.size(); ++answered, b.now += 1s) {
+    advance_all();
+    EXPECT_EQ(b.storage.calls, before + answered + 1);
+    EXPECT_EQ(guests.back().obstacle().why(), "");
+    b.storage.answer_one();
+  }
+  advance_all();
+  EXPECT_TRUE(guests.back().receiver());
+}
+
+TEST_F(ArrivingGuests, AllReportAStorageThatHangs) {
+  advance_all();
+  b.now += PauseTimer::kSlowAfter;
+  advance_all();
+  EXPECT_THAT(guests.back().obstacle().why(), HasSubstr("does not answer"));
+}
+
+TEST_F(ArrivingGuests, BeginNoCallWhileAnotherGuestsPauseMakesItsClaim) {
+  share();
+  b.try_to(Need::kPrepareTakeOver);
+  const size_t before = b.storage.calls;
+  advance_all();
+  b.claimant.advance(b.now, Need::kTakeOver, {});
+  EXPECT_EQ(b.storage.calls, before + 2);
+  b.storage.answer_one();
+  EXPECT_EQ(b.storage.calls, before + 2);
+  b.storage.answer_one();
+  EXPECT_TRUE(b.claimant.holds_alone());
+}
+
 TEST_F(ClaimantTest, AStartWaitsForBothEndsOfASharedClaim) {
   share();
   a.lose_process();
@@ -311,8 +439,12 @@ TEST_F(ClaimantTest, ARunningCopyThatIsNotNamedTakesNothing) {
 
 TEST_F(ClaimantTest, AClaimWhoseOutcomeIsUnknownIsSeenThroughEvenIfItIsNoLongerWanted) {
   const claims::Holder receiver = accept();
+  // Its draft is written.
+  a.claimant.advance(a.now, Need::kShare, receiver);
+  a.storage.answer_one();
   a.storage.failing = true;
   a.try_to(Need::kShare, receiver);
+  EXPECT_FALSE(a.claimant.settled());
   EXPECT_FALSE(a.claimant.shares_with(receiver));
   EXPECT_THAT(a.claimant.obstacle().why(), HasSubstr("timed out"));
   a.storage.failing = false;

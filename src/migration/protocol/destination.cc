@@ -274,7 +274,8 @@ void Destination::run(Actions& actions) {
 std::optional<Destination::TurnWish> Destination::turn_wish() const {
   const bool is_wanted = stage_ == Stage::kReceiving || (claims_first_ && in_pause() && stage_ < Stage::kProbing);
   if (!turn_ || !is_wanted || (catching_up_ > 0 && turn_->kept_until == kNever)) return std::nullopt;
-  return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us()) + claim_time_, pause_budget_, stop_time_};
+  return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us()) + claim_time_, pause_budget_,
+                  stop_time_};
 }
 
 bool Destination::in_pause() const {

@@ -63,7 +63,8 @@ std::string check_folder(const Folder& folder, const Request& request) {
     return describe_wrong_storage(found.empty() ? "without an id" : found, request.storage_id);
   }
   const bool takes_a_vm_on =
-      (request.kind == DiskCall::kStorageReadNewest || request.kind == DiskCall::kStorageWriteDraft) && request.number == 0;
+      (request.kind == DiskCall::kStorageReadNewest || request.kind == DiskCall::kStorageWriteDraft) &&
+      request.number == 0;
   return request.sound && takes_a_vm_on ? folder.mount_refusal() : "";
 }
 

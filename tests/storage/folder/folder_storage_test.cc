@@ -165,7 +165,17 @@ TEST_F(FolderStorageTest, ADraftIsPublishedUnlessTheNameIsTaken) {
   EXPECT_EQ(draft_and_publish("two"), kExists);
   Folder(root_).discard("vms/db/.draft-one");
   EXPECT_EQ(read("vms/db/1").content, "one");
-  EXPECT_EQ(await(std::bind_front(&Storage::publish, &storage_, "vms/db/.draft-one", "vms/db/2", true)).status, kFailed);
+  EXPECT_EQ(await(std::bind_front(&Storage::publish, &storage_, "vms/db/.draft-one", "vms/db/2", true)).status,
+            kFailed);
+}
+
+TEST_F(FolderStorageTest, ADraftIsWrittenOnlyBesideTheFileThatIsKnownAndGoesWhenItIsPublished) {
+  const auto write_draft = std::bind_front(&Storage::write_draft, &storage_, "vms/db/.draft-1", "two", 1);
+  EXPECT_EQ(await(write_draft).status, kAbsent);
+  create("vms/db/1", "one");
+  EXPECT_THAT(await(write_draft), FieldsAre(kOk, 0, "one", ""));
+  EXPECT_EQ(await(std::bind_front(&Storage::publish, &storage_, "vms/db/.draft-1", "vms/db/2", false)).status, kOk);
+  EXPECT_EQ(std::distance(fs::directory_iterator(root_ / "vms/db"), {}), 2);
 }
 
 TEST_F(FolderStorageTest, ARehearsalLeavesNothing) {
