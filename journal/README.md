@@ -17,7 +17,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [refusals-that-name-their-cause](refusals-that-name-their-cause.md): agents that were turned away in silence, and lists and labels as people save them
 - [which-storage](which-storage.md): an id for each storage, and when a host may change it
 - [trusting-a-mount](trusting-a-mount.md): which mounts are refused, which are made safe, and a dead host's locks
-- [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, and one timing for each host
+- [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, one timing for each host, 27 requests a move, and one call at a time
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
 - [marking-before-confirming](marking-before-confirming.md): why a simulated guest's write waits for the shared storage
 - [false-fences](false-fences.md): how a real guest with no agent learns that it has been replaced

@@ -32,9 +32,41 @@ and the guests were still copying, so they seem to have lacked cores.
 
 The first rehearsal linked to a name like a draft's, whose lookups the model takes to be cached, and so predicted half of the claim's time.
 
+## Pauses still crowded each other
+
+That drain then failed once in CI: five pauses took 390 to 411 ms, with about 250 predicted. The server answers in order, and a claim is four requests, one after another.
+So at 200 a second each call that is under way, on any host, adds 20 ms to a pause. A source had up to 8 under way and each destination 12, and several guests claimed at once.
+
+| Change | Requests for a move |
+| --- | --- |
+| The destination's first call, which only had to show that it can write, writes the draft of its claim. It used to search from 0, and write and remove a file | From 10 + 5 to 5 |
+| The source gives the shared claim's number with its request for a turn | From 7 to 5 |
+| The source does not search. It reads the claim that it remembers as it drafts the next, and the exclusive link tells it if that was not the newest | From 15 to 12 |
+| Once the record names the destination that its claim named, the source has no end to write, and so reads nothing | From 7 to 0 |
+| The destination's link and the removal of its draft | 5, as before |
+| A host makes these calls one at a time for real guests, and begins none during a pause's claim | |
+| A real guest's turn counts its claim's time, and lasts until the claim is made | |
+
+A simulated VM's move now makes 27 requests, counted at the mounts. A real guest adds about 9 lookups of its images, and each host 12 for a timing, at most once a second.
+The drain of 16 guests, at loads of 30 to 80 on 32 cores; the last two changes were measured only together with the others:
+
+| Requests a second | Before: longest pause of each run | Now | Before: requests; seconds | Now |
+| --- | --- | --- | --- | --- |
+| 200 | 316 and 352 ms | 101 to 131 ms in six runs at loads under 50; 146 to 195 in three on a busier machine | 1,030; 5.3 | 660 to 696; 3.6 |
+| 150 | 305 ms | 132, 169 and 174 ms | 1,087; 8.4 | 660 to 696; 4.6 |
+| 100 | Not run | 209, 230, 237 and 263 ms | | 660 to 696; 7.0 |
+
+| Not chosen | Why |
+| --- | --- |
+| The source creates its claim in one call, with no read | If the mount then hangs, that claim may yet appear, and a cancelled migration cannot end. A draft commits it to nothing |
+| Skip the check of the storage's id where a file's content shows which storage it is | It saves 2 requests, and would miss a copy that has been given another id |
+| One call at a time for simulated VMs too | Their pauses touch no storage, and a disk makes syncs together if they come together |
+
+**A mistake.** The first build forgot a replaced source's process, but not that it had once been announced as a destination, and so wrote the end of an empty `optional`.
+Only the simulator met that, in one seed, after a claim whose outcome was unknown.
+
 ## What is left
 
-A move still makes about 70 requests, of which the check of the storage's id in each call, the destination's search from 0 and the source's two reads are the most.
-A destination could be told the number of the newest claim, and a source that holds the claim need not read it again.
+The queue is each host's own. Many hosts that saturate one server still lengthen each other's claims, and only the timing before a pause then holds a guest back.
 
 Storage that fails or turns slow in the 2 s after a rehearsal is still met in the pause. A real guest cannot run anywhere without its disks, and resuming it with no claim would let it run twice.
