@@ -11,7 +11,7 @@
 
 #include "host/links.h"
 #include "migration/protocol/destination.h"
-#include "transport/scheduling/pause_turns.h"
+#include "transport/receiving/pause_turns.h"
 
 namespace baton::host {
 

@@ -6,7 +6,7 @@
 #include <functional>
 #include <map>
 
-#include "transport/scheduling/ingress_shares.h"
+#include "transport/receiving/ingress_shares.h"
 
 namespace baton::transport {
 namespace {

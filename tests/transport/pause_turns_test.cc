@@ -1,5 +1,5 @@
 // Which of the VMs that are coming to a host may pause together.
-#include "transport/scheduling/pause_turns.h"
+#include "transport/receiving/pause_turns.h"
 
 #include <gmock/gmock.h>
 

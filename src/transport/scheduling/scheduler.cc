@@ -1,7 +1,7 @@
 // Each pump lists what the attempts ask for, chooses whom to serve, and fills their paths' windows.
 #include "transport/scheduling/scheduler.h"
 
-#include "transport/scheduling/pause_turns.h"
+#include "transport/receiving/pause_turns.h"
 
 namespace baton::transport {
 namespace {
@@ -13,11 +13,6 @@ using Scope = Outflow::Scope;
 // With two destinations at once, one that is busy with another source does not leave this link idle.
 constexpr size_t kUsualRoutes = 2;
 constexpr double kWeightOfTheLast = 0.9;
-// A second attempt fills the link while the first waits for its devices.
-constexpr uint32_t kAttemptsOnARoute = 2;
-// A route that carries less than this share of the best is served beside the usual ones, and so are a few more.
-constexpr double kSlowRoute = 0.25;
-constexpr size_t kMostSlowRoutes = 3;
 // A host has found its bottleneck once its best rate has not grown by a quarter in this many round trips.
 constexpr int kTripsToStopGrowing = 4;
 // Where packets are lost, a link has at least this many channels, so that a pause has spares.
@@ -32,8 +27,6 @@ constexpr size_t kManyThreads = 4;
 // pings.
 constexpr int kLongTrip = 8;
 constexpr int kPingInPauseEvery = 5;
-// By default the first of these is then 100 ms old, or two round trips. A host that is only busy answers sooner.
-constexpr uint32_t kQuestionsToHoldUp = 5;
 // TCP has by then sent a lost packet three times more. A queue that held a chunk up for so long would hold pings too.
 constexpr Duration kBlockedAfter = 1500ms;
 
@@ -132,11 +125,6 @@ Outflow* Scheduler::outflow(const VmName& vm) {
   return entry ? &entry->outflow : nullptr;
 }
 
-bool Scheduler::uses_reservation(const Entry& entry) const {
-  const migration::Demand& demand = entry.outflow.demand();
-  return reservation_.held_by(entry.serial) && (demand.hold != Hold::kShare || demand.urgency == Urgency::kPaused);
-}
-
 Rate Scheduler::rate() const {
   return cap_.rate().known() ? std::min(meter_.rate(), cap_.rate()) : meter_.rate();
 }
@@ -204,13 +192,6 @@ void Scheduler::on_heartbeat(Time now, const cluster::ControllerHeartbeat& heart
   for (auto& [link, route] : routes_) route.path.assume_least_trip(least_trip_);
 }
 
-void Scheduler::ping(Time now, LinkId link) {
-  peer::Frame frame;
-  frame.mutable_ping()->set_stamp(static_cast<uint64_t>(now.time_since_epoch().count()));
-  peers_.send(link, frame);
-  routes_.at(link).pinged_at = now;
-}
-
 void Scheduler::on_quiet(Time now, LinkId link, const peer::Quiet& quiet) {
   Route& route = routes_.at(link);
   route.quiet_until = now + from_us(std::min(quiet.for_us(), to_us(1h)));
@@ -222,15 +203,8 @@ void Scheduler::on_quiet(Time now, LinkId link, const peer::Quiet& quiet) {
 }
 
 void Scheduler::on_pong(Time now, LinkId link, Time pinged_at, const peer::Ping& pong) {
-  if (pong.stamp() == 0) return on_destinations_answer(now, link, pong);
-  Route& route = routes_.at(link);
-  route.answered_ping_at = pinged_at;
-  // It has timed the silence, and not the path.
-  if (pinged_at < route.silence_ended_at) return;
-  Path& path = route.path;
-  path.on_pong(now - pinged_at, pong.has_answered_at() ? route.return_queue.on_answer(now, pong.answered_at()) : 0s);
-  route.distance = std::min(route.distance, now - pinged_at);
-  least_trip_ = std::min(least_trip_, route.distance);
+  pinger_.on_pong(now, link, pinged_at, pong);
+  least_trip_ = std::min(least_trip_, routes_.at(link).distance);
 }
 
 // Unknown unless it must leave room for another host's reservation, or for its tenants.
@@ -260,7 +234,8 @@ Rate Scheduler::ordinary_rate(const Route& route) const {
 
 cluster::Traffic Scheduler::traffic() const {
   cluster::Traffic traffic = traffic_.report();
-  if (traffic.limit() == cluster::Traffic::NETWORK && has_room_) traffic.set_limit(cluster::Traffic::DESTINATIONS);
+  if (traffic.limit() == cluster::Traffic::NETWORK && order_.has_room())
+    traffic.set_limit(cluster::Traffic::DESTINATIONS);
   traffic.set_competing(contention_.shares_its_link());
   traffic.set_delivered_bytes(traffic_.delivered().count());
   if (least_trip_ != Duration::max()) traffic.set_least_trip_us(to_us(least_trip_));
@@ -298,7 +273,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.latest_trip = path.latest_trip();
   flow.held_back = entry->held_back;
   flow.kept_quiet = entry->held_back && entry->kept_quiet;
-  flow.destination_is_held_up = entry->questions >= kQuestionsToHoldUp;
+  flow.destination_is_held_up = Pinger::is_held_up(*entry);
   flow.path_is_blocked = entry->route->answered_ping_at - kBlockedAfter >= path.unanswered_since();
   flow.path_failed_a_pause = entry->route->failed_a_pause;
   flow.host_rate = rate();
@@ -337,16 +312,13 @@ Time Scheduler::pump(Time now, bool controller_listens, Duration lateness) {
     watch_pause(now, *entry);
     warm_up(now, *entry);
   }
-  count_waits(now);
+  order_.count_waits(now, link_for_order());
   tend_reservation(now);
-  std::vector<Claim> chosen = claims(now);
-  const size_t asked = chosen.size();
-  const size_t routes = std::max<size_t>(choose(now, chosen), 1);
-  note_who_is_overtaken(chosen);
+  const auto [chosen, routes, holds_some_back] = order_.choose(now);
   for (const auto& entry : entries_) {
     if (std::exchange(entry->was_held_back, entry->held_back) && !entry->held_back) stirred_.push_back(entry->vm);
   }
-  Time due = std::min({reservation_.due(), tend_pauses(now), watch_queues(now), watch_destinations(now)});
+  Time due = std::min({reservation_.due(), tend_pauses(now), pinger_.advance(now)});
   for (const Claim& claim : chosen) {
     if (claim.urgency == claim.entry->route->urgency) prepare(now, claim, routes);
     serve(now, claim);
@@ -357,7 +329,7 @@ Time Scheduler::pump(Time now, bool controller_listens, Duration lateness) {
   using cluster::Traffic;
   traffic_.set_limit(now, chosen.empty() ? Traffic::IDLE : cap_.open_at() > now ? Traffic::CAP : Traffic::NETWORK);
   // Those who are held back must get their chance if a path falls silent.
-  return chosen.size() < asked ? std::min(due, now + tuning_.tick) : due;
+  return holds_some_back ? std::min(due, now + tuning_.tick) : due;
 }
 
 // A pause is behind if its state is still on the way after twice the time that an ordinary share should have taken.
@@ -401,35 +373,6 @@ void Scheduler::review_contention(Time now) {
   paced_until_ = std::min(paced_until_, now + tuning_.tick);
 }
 
-// Reservations, initial state and later rounds go first because they soon end. Those of a VM that cannot converge
-// never do. So an attempt is owed the time that it waits for them, less the time that it does not. Once that is
-// twice what its round needs, it is overdue, and goes ahead of them until it is owed nothing.
-void Scheduler::count_waits(Time now) {
-  constexpr Duration kShortestWait = 100ms;
-  constexpr uint64_t kWaitOverRound = 2;
-  const Duration elapsed = now - std::exchange(waits_counted_at_, now);
-  const Rate best = std::max(meter_.best(), link_rate());
-  for (const auto& entry : entries_) {
-    entry->owed = std::max(entry->owed + (entry->overtaken ? elapsed : -elapsed), Duration::zero());
-    if (entry->owed == Duration::zero()) {
-      entry->overdue = false;
-    } else if (entry->owed > kShortestWait) {
-      entry->overdue |= entry->owed > best.time_for(entry->outflow.round_left() * kWaitOverRound);
-    }
-  }
-}
-
-// The first attempt on a path gets all that it can use of it. One whose path is not served waits for all that are.
-void Scheduler::note_who_is_overtaken(const std::vector<Claim>& chosen) {
-  const auto is_urgent = [](const Claim& claim) { return claim.entry->route->urgency < Urgency::kFirstRound; };
-  const bool all_urgent = !chosen.empty() && std::ranges::all_of(chosen, is_urgent);
-  for (const auto& entry : entries_) {
-    const auto first = std::ranges::find(chosen, entry->route, [](const Claim& claim) { return claim.entry->route; });
-    entry->overtaken = entry->has_ordinary_work() &&
-                       (first == chosen.end() ? all_urgent : first->entry != entry.get() && is_urgent(*first));
-  }
-}
-
 // Attempts that want a reservation take turns at the host's one, but wait for an overdue attempt that has cost less.
 void Scheduler::tend_reservation(Time now) {
   Entry* entry = reservation_.requested() ? find(reservation_.entry()) : nullptr;
@@ -463,7 +406,7 @@ Time Scheduler::tend_pauses(Time now) {
   for (const auto& entry : entries_) {
     if (entry->outflow.demand().urgency != Urgency::kPaused || !tuning_.control_meets_queues) continue;
     Route& route = *entry->route;
-    due = std::min(due, ping_every(now, *entry, kPingInPauseEvery * tuning_.slack));
+    due = std::min(due, pinger_.ping_every(now, *entry, kPingInPauseEvery * tuning_.slack));
     while (std::optional<Path::Repeat> stalled = route.path.take_stalled(now, entry->serial)) {
       if (entry->outflow.is_taken(stalled->frame.chunk())) continue;
       send(*entry, stalled->channel, stalled->frame,
@@ -471,132 +414,6 @@ Time Scheduler::tend_pauses(Time now) {
     }
   }
   return due;
-}
-
-// A queue that TCP keeps is short only just after it has backed off, and the usual pings are too rare to catch that.
-Time Scheduler::watch_queues(Time now) {
-  Time due = kNever;
-  for (const auto& entry : entries_) {
-    const migration::Demand& demand = entry->outflow.demand();
-    if (!demand.watches_queue || demand.urgency == Urgency::kPaused) continue;
-    const Duration every = std::max(entry->route->path.round_trip() / 2, 20 * tuning_.slack);
-    due = std::min(due, ping_every(now, *entry, every));
-  }
-  return due;
-}
-
-// A throttle spends a guest's whole allowance long before a silent link counts as down. Questions are counted, and not
-// time, so that a spell in which this host stood still is not held against the other.
-Time Scheduler::watch_destinations(Time now) {
-  Time due = kNever;
-  for (const auto& entry : entries_) {
-    if (!entry->outflow.demand().watches_destination) {
-      entry->questions = 0;
-      continue;
-    }
-    Route& route = *entry->route;
-    if (now >= route.next_question) {
-      route.next_question = now + std::max(tuning_.tick, route.path.round_trip()) / 2;
-      ++route.unanswered_questions;
-      ask_destination(entry->link);
-    }
-    due = std::min(due, route.next_question);
-  }
-  return due;
-}
-
-// This ping has no stamp, since the estimates of a path are made for far fewer samples.
-void Scheduler::ask_destination(LinkId link) {
-  peer::Frame frame;
-  for (const auto& entry : entries_) {
-    if (entry->link != link || !entry->outflow.demand().watches_destination) continue;
-    frame.mutable_ping()->add_watched(entry->vm.value);
-    if (++entry->questions == kQuestionsToHoldUp) stirred_.push_back(entry->vm);
-  }
-  peers_.send(link, frame);
-}
-
-void Scheduler::on_destinations_answer(Time now, LinkId link, const peer::Ping& pong) {
-  Route& route = routes_.at(link);
-  if (std::exchange(route.unanswered_questions, 0) >= kQuestionsToHoldUp) route.silence_ended_at = now;
-  for (const auto& entry : entries_) {
-    if (entry->link != link || std::ranges::count(pong.held_up(), entry->vm.value) > 0) continue;
-    if (std::exchange(entry->questions, 0) >= kQuestionsToHoldUp) stirred_.push_back(entry->vm);
-  }
-}
-
-// Returns when the next is due.
-Time Scheduler::ping_every(Time now, const Entry& entry, Duration period) {
-  if (now >= entry.route->pinged_at + period) ping(now, entry.link);
-  return entry.route->pinged_at + period;
-}
-
-Rate Scheduler::slowest_load_rate() const {
-  Rate slowest;
-  for (const auto& entry : entries_) slowest = lower(slowest, entry->outflow.demand().load_rate);
-  return slowest;
-}
-
-// How long the destination's devices need for the rest of its first round; but 0 if the link needs longer for that
-// round and those `ahead` of it. Devices load in parallel, so the link can feed several VMs' at once.
-Duration Scheduler::load_that_outlasts_link(const Entry& entry, Bytes ahead, Rate if_unmeasured) const {
-  // A device also loads later rounds, and its measured rate is its best.
-  constexpr double kMargin = 1.5;
-  const Outflow& outflow = entry.outflow;
-  const Rate rate = outflow.demand().load_rate.known() ? outflow.demand().load_rate : if_unmeasured;
-  const Duration load = rate.known() ? rate.time_for(outflow.longest_stream_left()) : Duration{};
-  return scaled(load, kMargin) > link_rate().time_for(ahead + outflow.round_left()) ? load : Duration{};
-}
-
-std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
-  for (auto& [link, route] : routes_) {
-    route.kept_clear = false;
-    route.serving = 0;
-  }
-  std::vector<Claim> claims;
-  Bytes ahead;
-  const Rate slowest_load = slowest_load_rate();
-  for (const auto& entry : entries_) {
-    Outflow& outflow = entry->outflow;
-    const migration::Demand& demand = outflow.demand();
-    entry->route->kept_clear |= entry->wants_clear_path(now);
-    // State that may regrow waits until the attempt's turn is near: what is replaced before it is read costs nothing.
-    // Within a long turn it waits behind memory too, most of which never changes.
-    const Bytes soon = link_rate().in(demand.lead + 250 * tuning_.slack);
-    // What takes only a moment does not wait for its turn.
-    const bool brief = outflow.round_left() <= tuning_.worthwhile_chunk * 2;
-    const Urgency urgency = brief ? std::min(demand.urgency, Urgency::kLaterRound) : demand.urgency;
-    const bool first_round = urgency == Urgency::kFirstRound;
-    const Duration load = first_round ? load_that_outlasts_link(*entry, ahead, slowest_load) : Duration{};
-    const bool devices_first = load > tuning_.tick;
-    // One that was served only while another's path lagged goes back to waiting.
-    const bool near = brief || devices_first || (outflow.begun() && !entry->held_back) || ahead <= soon;
-    if (!first_round || devices_first || outflow.memory_left() <= (near ? soon : Bytes{})) outflow.release_devices();
-    if (first_round) ahead += outflow.round_left();
-    const Scope initial = near ? Scope::kInitial : Scope::kScouts;
-    const bool paused = demand.urgency == Urgency::kPaused;
-    entry->held_back = demand.reservation_ticket != 0 && !paused && !reservation_.held_by(entry->serial);
-    entry->kept_quiet = false;
-
-    if (uses_reservation(*entry)) {
-      claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kReserved, Scope::kEverything});
-    } else if (!paused && outflow.has_work(initial)) {
-      claims.push_back({entry.get(), entry->goes_last() ? Urgency::kFlooding : Urgency::kInitial, initial});
-    } else if (!entry->held_back && devices_first && outflow.has_device_work()) {
-      // It is rounded, or attempts that are about level would change places at every chunk.
-      const Duration load_left = load - load % (5 * tuning_.tick);
-      claims.push_back({entry.get(), Urgency::kSlowDevices, Scope::kEverything, /*early=*/false, load_left});
-    } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
-      claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
-    }
-  }
-  // Of overdue attempts, the one that will have cost the least goes first. Those that never end thus sink to the back.
-  std::ranges::stable_sort(claims, {}, [](const Claim& claim) {
-    const Entry& entry = *claim.entry;
-    const Bytes cost = entry.overdue ? entry.cost() : Bytes{};
-    return std::tuple{claim.urgency != Urgency::kPaused, !entry.overdue, cost, claim.urgency, -claim.load_left};
-  });
-  return claims;
 }
 
 // Two VMs at once each take twice as long, and get twice as dirty. That costs more than a moment's idling, except to
@@ -612,53 +429,11 @@ size_t Scheduler::usual_routes() const {
   return std::max(static_cast<size_t>(std::lround(1.5 * filled)), kUsualRoutes);
 }
 
-// On a fast path, a pause's bytes would wait for the threads that carry other VMs', whatever their destination. So
-// those are held until the bytes have landed. That idles the link, so it lasts only a small part of the VM's own
-// transfer.
-bool Scheduler::pause_needs_workers(Time now, const Entry& entry) const {
-  constexpr int kMostSlacks = 20;
-  constexpr int kPartsOfTransfer = 20;
-  const Outflow& outflow = entry.outflow;
-  if (entry.paused_at == kNever || !entry.route->path.uses_only_workers()) return false;
-  const bool landed =
-      outflow.demand().to_the_end && !outflow.has_work(Scope::kEverything) && !outflow.has_bytes_in_flight();
-  const Duration longest =
-      std::min(kMostSlacks * tuning_.slack, link_rate().time_for(outflow.sent()) / kPartsOfTransfer);
-  return !landed && now - entry.paused_at < longest;
-}
-
-// Keeps the claims that are to be served, and returns how many paths they use that are not slow.
-size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
-  const size_t most_usual = usual_routes();
-  const Rate slow{kSlowRoute * lower(lower(best_path_, share()), cap_.rate()).bytes_per_s};
-  size_t usual = 0;
-  size_t slow_routes = 0;
-  size_t lagging_routes = 0;
-  bool link_is_taken =
-      std::ranges::any_of(entries_, [&](const auto& entry) { return pause_needs_workers(now, *entry); });
-  const bool link_is_kept = std::ranges::any_of(entries_, [&](const auto& entry) {
-    return entry->outflow.demand().keeps_link && !entry->route->path.lagging(now);
-  });
-  std::erase_if(claims, [&](const Claim& claim) {
-    Route& route = *claim.entry->route;
-    const bool is_slow = route.path.rate_is_settled() && route.path.rate() < slow && slow_routes < kMostSlowRoutes;
-    const bool room =
-        route.serving > 0 ? route.serving < kAttemptsOnARoute && !claim.early : usual < most_usual || is_slow;
-    const bool in_the_way = route.kept_clear && !claim.entry->wants_clear_path(now);
-    claim.entry->kept_quiet = (link_is_kept || now < route.quiet_until) && claim.urgency != Urgency::kPaused;
-    if (claim.entry->kept_quiet || (claim.urgency > Urgency::kReserved && (link_is_taken || !room || in_the_way)))
-      return claim.entry->held_back = true;
-    const bool lagging = route.path.lagging(now);
-    if (route.serving++ == 0) {
-      route.urgency = claim.urgency;
-      route.slow = is_slow;
-      ++(lagging ? lagging_routes : is_slow ? slow_routes : usual);
-    }
-    link_is_taken |= !lagging && claim.urgency <= Urgency::kReserved;
-    return false;
-  });
-  has_room_ = slow_routes > 0 && usual < most_usual;
-  return usual + lagging_routes;
+Order::Link Scheduler::link_for_order() const {
+  return {.rate = link_rate(),
+          .best_rate = std::max(meter_.best(), link_rate()),
+          .usual_routes = usual_routes(),
+          .usual_route = lower(lower(best_path_, share()), cap_.rate())};
 }
 
 // A destination knows only the most that has arrived in an interval, idle time included, so the path's own rate counts

@@ -1,7 +1,7 @@
 // Shares a host's link among the attempts that leave it. It does no I/O of its own, and has no clock.
 //
-// It sends to only a few destinations at a time, and finishes some VMs early rather than all of them late, since
-// state that waits gets dirty again. Queues stay short (path.h), so control frames need no priority.
+// Order says whom to serve, and each Path how much it may have in flight. This gives the paths their shares of the
+// link, and fills them. Queues stay short (path.h), so control frames need no priority.
 #pragma once
 
 #include <map>
@@ -10,10 +10,8 @@
 
 #include "hypervisor/hypervisor.h"
 #include "transport/scheduling/contention.h"
-#include "transport/scheduling/outflow.h"
-#include "transport/scheduling/path.h"
-#include "transport/scheduling/reservation.h"
-#include "transport/scheduling/return_queue.h"
+#include "transport/scheduling/order.h"
+#include "transport/scheduling/pinger.h"
 #include "transport/scheduling/traffic_meter.h"
 
 namespace baton::transport {
@@ -39,7 +37,7 @@ class Scheduler {
 
   // False on a protocol error.
   [[nodiscard]] bool on_received(Time now, LinkId link, const peer::Received& received);
-  void ping(Time now, LinkId link);
+  void ping(Time now, LinkId link) { pinger_.ping(now, link); }
   void on_pong(Time now, LinkId link, Time pinged_at, const peer::Ping& pong);
   void on_quiet(Time now, LinkId link, const peer::Quiet& quiet);
   // The last allowance holds until the next, however long that takes. Only its cap falls, if the controller is lost.
@@ -68,105 +66,17 @@ class Scheduler {
   bool is_idle(LinkId link) const { return routes_.at(link).path.in_flight().none(); }
 
  private:
-  struct Route {
-    Path path;
-    // Its peer understands peer::Chunk.number.
-    bool takes_repeats = false;
-    Time pinged_at{};
-    // When the last ping that has been answered was sent.
-    Time answered_ping_at{};
-    // See watch_destinations.
-    Time next_question{};
-    uint32_t unanswered_questions = 0;
-    Time silence_ended_at{};
-    // Its shortest round trip.
-    Duration distance = Duration::max();
-    ReturnQueue return_queue;
-    // Of its destination's link.
-    Rate share;
-    Bytes retransmitted;
-    // A pause was lost while its state was still on the way, so priority gains less here than it once did.
-    bool failed_a_pause = false;
-    // What it last carried with the whole bottleneck to itself.
-    Rate reserved_rate;
-    Time quiet_until{};
-    // In the present pump: it is kept clear for a pause; how many attempts it serves; the most urgent of them; and
-    // whether it is served as a slow route.
-    bool kept_clear = false;
-    uint32_t serving = 0;
-    migration::Urgency urgency{};
-    bool slow = false;
-
-    Duration queue() const { return path.round_trip() - std::min(distance, path.round_trip()); }
-  };
-
-  struct Entry {
-    uint64_t serial = 0;
-    VmName vm;
-    AttemptNumber attempt;
-    LinkId link;
-    Route* route = nullptr;
-    Time due{};
-    Outflow outflow;
-    bool held_back = false;
-    bool was_held_back = false;
-    bool kept_quiet = false;
-    // See count_waits.
-    bool overtaken = false;
-    Duration owed{};
-    bool overdue = false;
-    uint32_t reservations_granted = 0;
-    Time last_reserved{};
-    uint32_t chunks_numbered = 0;
-    // See watch_pause.
-    Time paused_at = kNever;
-    bool pause_is_behind = false;
-    bool warmed_up = false;
-    // See watch_destinations. Since the destination last said that it could take the VM.
-    uint32_t questions = 0;
-
-    // What it will have sent by the end of its round.
-    Bytes cost() const { return outflow.sent() + outflow.round_left(); }
-    bool wants_clear_path(Time now) const { return now < outflow.demand().clear_path_until; }
-    bool goes_last() const { return outflow.flooding() || outflow.demand().urgency == migration::Urgency::kFlooding; }
-    bool has_ordinary_work() const {
-      return outflow.demand().reservation_ticket == 0 && outflow.has_work(Outflow::Scope::kEverything);
-    }
-  };
-
-  // What an attempt asks of the link just now.
-  struct Claim {
-    Entry* entry = nullptr;
-    migration::Urgency urgency{};
-    Outflow::Scope scope{};
-    // Its turn is a long way off.
-    bool early = false;
-    // If it is to feed slow devices: about how long they have yet to load.
-    Duration load_left{};
-  };
-
   void insert(std::unique_ptr<Entry> entry);
   Entry* find(const VmName& vm) const;
   Entry* find(uint64_t serial) const;
-  bool uses_reservation(const Entry& entry) const;
+  bool uses_reservation(const Entry& entry) const { return entry.uses(reservation_); }
   void tend_reservation(Time now);
   void review_contention(Time now);
   void warm_up(Time now, Entry& entry);
   Time tend_pauses(Time now);
-  Time watch_queues(Time now);
-  Time watch_destinations(Time now);
-  void ask_destination(LinkId link);
-  void on_destinations_answer(Time now, LinkId link, const peer::Ping& pong);
-  Time ping_every(Time now, const Entry& entry, Duration period);
   void watch_pause(Time now, Entry& entry) const;
-  void count_waits(Time now);
-  void note_who_is_overtaken(const std::vector<Claim>& chosen);
-  Rate slowest_load_rate() const;
-  Duration load_that_outlasts_link(const Entry& entry, Bytes ahead, Rate if_unmeasured) const;
-  std::vector<Claim> claims(Time now);
   size_t usual_routes() const;
-  bool pause_needs_workers(Time now, const Entry& entry) const;
-  size_t choose(Time now, std::vector<Claim>& claims);
+  Order::Link link_for_order() const;
   Rate part_of_destination(const Route& route) const;
   Rate due(Time now, const Claim& claim, size_t routes) const;
   void prepare(Time now, const Claim& claim, size_t routes);
@@ -189,9 +99,8 @@ class Scheduler {
   Peers& peers_;
   hypervisor::Hypervisor& hypervisor_;
 
-  std::map<LinkId, Route> routes_;
-  // In the order of `due`.
-  std::vector<std::unique_ptr<Entry>> entries_;
+  Routes routes_;
+  Entries entries_;
   std::map<VmName, std::unique_ptr<Entry>> suspended_;
   uint64_t serials_ = 0;
   std::vector<VmName> stirred_;
@@ -199,8 +108,6 @@ class Scheduler {
   Duration least_trip_ = Duration::max();
   // The most that any one path has carried.
   Rate best_path_;
-  // Its destinations, and not its own link, are what keeps it from sending faster.
-  bool has_room_ = false;
 
   // Of what was sent without a reservation.
   RateMeter meter_;
@@ -215,7 +122,8 @@ class Scheduler {
   Duration lateness_{};
   Time paced_until_{};
   Reservation reservation_;
-  Time waits_counted_at_{};
+  Order order_{tuning_, routes_, entries_, reservation_};
+  Pinger pinger_{tuning_, peers_, routes_, entries_, stirred_};
 };
 
 }  // namespace baton::transport
