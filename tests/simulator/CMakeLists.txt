@@ -18,6 +18,9 @@ baton_library(baton_simulator
 add_executable(baton-simulate main.cc)
 target_link_libraries(baton-simulate PRIVATE baton_simulator baton_allocator CLI11::CLI11)
 
+add_executable(baton-drain-study drain_study.cc scenarios/stage.cc)
+target_link_libraries(baton-drain-study PRIVATE baton_simulator baton_allocator CLI11::CLI11 GTest::gtest)
+
 baton_test(simulator_test SLOW
   SOURCES scenarios/allowance_test.cc scenarios/alone_test.cc scenarios/cap_usage_test.cc scenarios/crowded_link_test.cc
           scenarios/default_deadline_test.cc scenarios/livelock_warning_test.cc
