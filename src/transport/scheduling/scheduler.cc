@@ -109,12 +109,12 @@ bool Scheduler::resume(const VmName& vm, LinkId link, const peer::Resumed& resum
   return true;
 }
 
-Scheduler::Entry* Scheduler::find(const VmName& vm) const {
+Entry* Scheduler::find(const VmName& vm) const {
   const auto found = std::ranges::find_if(entries_, [&](const auto& entry) { return entry->vm == vm; });
   return found == entries_.end() ? nullptr : found->get();
 }
 
-Scheduler::Entry* Scheduler::find(uint64_t serial) const {
+Entry* Scheduler::find(uint64_t serial) const {
   const auto found = std::ranges::find_if(entries_, [&](const auto& entry) { return entry->serial == serial; });
   return found == entries_.end() ? nullptr : found->get();
 }
