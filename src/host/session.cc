@@ -50,6 +50,8 @@ void Session::on_message(Time now, const cluster::ControllerMessage& message) {
     failures_ = timeouts_ = 0;
     idle_ = {};
     echoed_clock_ = 0;
+    least_trip_ = Duration::max();
+    queue_.reset();
   }
   if (const cluster::ControllerHeartbeat& heartbeat = message.heartbeat(); heartbeat.heartbeat_ms() > 0) {
     keep_pace(heartbeat.heartbeat_ms(), heartbeat.silence_ms());
@@ -57,6 +59,12 @@ void Session::on_message(Time now, const cluster::ControllerMessage& message) {
     idle_ = from_ms(heartbeat.idle_ms());
     preferred_ = heartbeat.fallback();
     streams_.on_heartbeat(now, heartbeat);
+    if (heartbeat.echo_us() != 0) {
+      const Duration trip = from_us(to_us(now.time_since_epoch()) - heartbeat.echo_us());
+      least_trip_ = std::min(least_trip_, trip);
+      // A queue comes and goes between two heartbeats.
+      queue_ = std::max(trip - least_trip_, scaled(queue_.value_or(0s), 0.75));
+    }
   }
   if (message.welcome().has_time() || message.heartbeat().has_time()) {
     time_heard_ = message.has_welcome() ? message.welcome().time() : message.heartbeat().time();
@@ -169,6 +177,7 @@ void Session::send_heartbeat(Time now, cluster::HostMessage message) {
   if (!news && next_is_in_time) return;
   last_heartbeat_at_ = now;
   last_status_ = std::move(status);
+  message.mutable_heartbeat()->set_sent_at_us(to_us(now.time_since_epoch()));
   send(std::move(message));
 }
 

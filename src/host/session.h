@@ -42,6 +42,8 @@ class Session {
   // Why this agent may not take over from the host's last run; empty if nothing is known to stop it.
   const std::string& obstacle() const { return restart_check_.obstacle(); }
   Duration heartbeat_every() const { return heartbeat_every_; }
+  // The most that recent round trips to its controller took beyond the shortest. Empty if that is not known.
+  std::optional<Duration> queue() const { return attached() ? queue_ : std::nullopt; }
   cluster::ClockEcho echo_clock(Time now) const;
   // Whether the last heartbeat echoed the clock of the latest planner that this host has heard of.
   bool has_echoed_clock() const { return echoed_clock_ == time_heard_.clock_id(); }
@@ -84,6 +86,8 @@ class Session {
   cluster::ClusterTime time_heard_;
   Time time_heard_at_{};
   uint64_t echoed_clock_ = 0;
+  Duration least_trip_ = Duration::max();
+  std::optional<Duration> queue_;
 };
 
 }  // namespace baton::host

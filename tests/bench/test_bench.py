@@ -105,7 +105,7 @@ def test_plain_tcp_runs_every_row_without_faults_but_has_no_bbr_on_a_stock_kerne
     def left_out(contender):
         return {case.name for case in cases.NETWORK + cases.STOCK if not contender.can_run(case)}
 
-    assert left_out(CUBIC) == {"drain-2000-kills", "drain-2000-faults", "flaky-links"}
+    assert left_out(CUBIC) == {"drain-2000-kills", "drain-2000-faults", "flaky-links", "slow-destination"}
     assert left_out(BBR) - left_out(CUBIC) == {case.name for case in cases.named("*-stock")}
 
 

@@ -30,7 +30,7 @@ baton_test(simulator_test SLOW
           scenarios/resume_test.cc scenarios/returning_hosts_test.cc scenarios/rollback_test.cc
           scenarios/rollout_pace_test.cc scenarios/rollout_test.cc
           scenarios/shared_network_test.cc scenarios/simulator_test.cc scenarios/slow_devices_test.cc scenarios/stage.cc
-          scenarios/standby_test.cc scenarios/throttle_test.cc
+          scenarios/slow_destination_test.cc scenarios/standby_test.cc scenarios/throttle_test.cc
           scenarios/starvation_test.cc scenarios/starved_control_plane_test.cc scenarios/uneven_destinations_test.cc
   USES baton_simulator)
 string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)

@@ -189,7 +189,8 @@ NETWORK = [
     _with_kills(_MAIN_NUMBER),
     _DEEP_QUEUES,
     WITH_FAULTS,
-    _target("slow-devices", _at_most(1.5)),
+    _target("slow-destination", _at_most(1.9)),
+    _target("slow-devices", _at_most(1.3)),
     _target("flaky-links", _at_most(1.4)),
     _FEW_SPARES.varied("few-spares-at-once", _ALL_AT_ONCE, at_most=_at_most(1.3)),
     *(

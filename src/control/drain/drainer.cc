@@ -131,7 +131,6 @@ std::vector<Bytes> sizes_newest_first(std::vector<OpenAttempt> open) {
 Drainer::Drainer(Context& context, Helpers helpers)
     : context_(context),
       helpers_(std::move(helpers)),
-      redirector_(context, helpers_.reports, helpers_.placement),
       plan_(context.timers, [this] { plan(); }),
       tick_(context.timers, [this] { tick(); }) {
   context.fleet.add_listener(*this);
@@ -215,21 +214,8 @@ void Drainer::tick() {
     for (auto& [host, source] : job.sources) source.stale |= source.waiting;
     make_due(name);
   }
-  redirect_attempts();
   weights_due_ = true;
   plan_soon();
-}
-
-void Drainer::redirect_attempts() {
-  std::vector<const Host*> sources;
-  for (const auto& [name, job] : jobs_) {
-    for (const auto& [host, source] : job.sources) {
-      if (source.running > 0) sources.push_back(source.host);
-    }
-  }
-  for (const Vm* vm : redirector_.choose(sources)) {
-    if (helpers_.planner.may_start()) helpers_.planner.redirect(*vm);
-  }
 }
 
 // The running ones first, and of those the highest priority. It ends the jobs of those that were erased.

@@ -6,7 +6,6 @@
 #include <functional>
 #include <map>
 
-#include "control/drain/redirection.h"
 #include "control/migrations/pacing.h"
 #include "control/migrations/planner.h"
 #include "control/status/views.h"
@@ -83,7 +82,6 @@ class Drainer : public Fleet::Listener {
   std::vector<const Drain*> in_order(const Names& names);
   void plan();
   void tick();
-  void redirect_attempts();
   void survey(Source& source, const Drain& drain);
   void survey_idle_vm(Source& source, const Vm& vm, const Drain& drain);
   void publish();
@@ -102,7 +100,6 @@ class Drainer : public Fleet::Listener {
 
   Context& context_;
   Helpers helpers_;
-  Redirector redirector_;
   // By drain, for those that are not over.
   std::map<std::string, Job> jobs_;
   Index jobs_by_host_;

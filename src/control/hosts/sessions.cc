@@ -96,6 +96,8 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   from->heard = context_.now();
   if (!from->host) return on_message_before_welcome(*from, message);
   if (message.has_heartbeat()) {
+    if (const uint64_t sent_at = message.heartbeat().sent_at_us())
+      from->clock_offset_us = sent_at - to_us(context_.now().time_since_epoch());
     follow_levels(*from, message.heartbeat());
     return listener_.on_heartbeat(*from->host, message.heartbeat());
   }
@@ -671,6 +673,8 @@ void Sessions::send_heartbeat(Session& session) {
   cluster::ControllerMessage message;
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_cordon(session.cordon);
+  if (session.clock_offset_us)
+    heartbeat.set_echo_us(to_us(context_.now().time_since_epoch()) + *session.clock_offset_us);
   *heartbeat.mutable_storage() = session.host->record.storage();
   session.storage = heartbeat.storage().id();
   *heartbeat.mutable_time() = context_.clock.now();

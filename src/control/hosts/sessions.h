@@ -111,6 +111,8 @@ class Sessions : public Fleet::Listener {
     RunNumber run;
     Pulse pulse;
     Time heard;
+    // For ControllerHeartbeat.echo_us: how far its host's clock is ahead, less a trip. It wraps around.
+    std::optional<uint64_t> clock_offset_us;
     Time next_look_at_storage = Time::min();
     Alarm alarm;
     size_t writes_in_flight = 0;

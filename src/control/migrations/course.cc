@@ -375,9 +375,11 @@ class Steering {
     if (auto ending = change_of_pool(vm_.attempt().destination())) turn_back(*std::move(ending));
   }
 
-  void turn_back(cluster::Ending ending) {
-    course_.notes.emplace_back("attempt_withdrawn", ending.failure().detail());
-    if (!migration::withdraw_attempt(vm_, std::move(ending))) vm_.mutable_attempt()->set_unwanted(true);
+  void turn_back(cluster::Ending ending, std::string_view event = "attempt_withdrawn") {
+    course_.notes.emplace_back(event, ending.failure().detail());
+    if (migration::withdraw_attempt(vm_, ending)) return;
+    vm_.mutable_attempt()->set_unwanted(true);
+    *vm_.mutable_attempt()->mutable_unwanted_ending() = std::move(ending);
   }
 
   void cancel_if_room_is_not_needed() {
@@ -420,12 +422,11 @@ class Steering {
   }
 
   void redirect() {
-    if (vm_.attempt().state() != cluster::Attempt::OPEN) return;
+    if (vm_.attempt().state() == cluster::Attempt::ASKED) return;
     const std::string why = fmt::format("host {} receives slowly, and another has room", vm_.attempt().destination());
-    course_.notes.emplace_back("attempt_redirected", why);
     cluster::Ending ending = failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, why);
     ending.set_blameless(true);
-    migration::withdraw_attempt(vm_, std::move(ending));
+    turn_back(std::move(ending), "attempt_redirected");
   }
 
   cluster::Ending out_of_time() {
@@ -468,7 +469,7 @@ class Steering {
     } else if (reason == v1::REASON_CANCELLED && record().cancel()) {
       *migration().mutable_failure() = why_cancelled();
     } else if (const auto change = change_of_pool(ending.destination()); change && ending.blameless()) {
-      // A source takes any unwanted attempt for the work of a cordon.
+      // A source of 0.3.0 takes any unwanted attempt for the work of a cordon.
       *migration().mutable_failure() = change->failure();
     } else if (!says_less_than_the_last(ending)) {
       *migration().mutable_failure() = ending.failure();

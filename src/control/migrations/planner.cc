@@ -234,8 +234,10 @@ bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) 
   return can_meet_deadline(vm.size, ahead, reports_.link_rate(source.name), deadline);
 }
 
-void Planner::redirect(const Vm& vm) {
-  if (membership_.planning() && !is_writing(vm.name)) review(vm, true);
+bool Planner::redirect(const Vm& vm) {
+  if (!membership_.planning() || is_writing(vm.name)) return false;
+  review(vm, true);
+  return true;
 }
 
 // Such migrations are few, and their VMs may be gone, so they are looked at by the clock.

@@ -33,8 +33,9 @@ class Planner : public Fleet::Listener {
   // Creates a migration and opens its first attempt in one write, or records that the VM fits nowhere.
   // Returns false, having done nothing, if the VM must wait.
   bool start(const Vm& vm, const Drain& drain);
-  // Withdraws the VM's attempt, unless it has been armed, so that the migration is placed afresh.
-  void redirect(const Vm& vm);
+  // Ends the VM's attempt, unless the VM has been paused by then, so that the migration is placed afresh. Returns
+  // false, having done nothing, if another write to the VM is under way.
+  bool redirect(const Vm& vm);
   // Whether the fleet's limit, and the writes in flight, leave room for another of those.
   bool may_start() const;
   // Whether that limit leaves a drain a place, after the queued migrations that are more urgent.

@@ -13,8 +13,6 @@ constexpr double kFading = 0.005;
 // The best is reported on by every host.
 constexpr double kBestFading = 0.0001;
 constexpr double kNarrowest = 0.02;
-// Within this factor. A full link's rate dips when a sender pauses a VM, and a report that is late reads too high.
-constexpr double kNearPeak = 1.5;
 
 // A rack is limited by its uplink or by its hosts' links. Until we know which: somewhere between the two.
 double assumed_width(size_t hosts_in_rack) {
@@ -31,18 +29,13 @@ double Intakes::Peak::share_of(const Peak& best) const {
   return rate == 0 ? 1 : std::clamp(rate / best.rate, kNarrowest, 1.0);
 }
 
-bool Intakes::on_report(Time now, const std::string& host_name, const std::string& rack_name, size_t hosts_in_rack,
-                        Rate rate) {
+bool Intakes::on_report(const std::string& host_name, const std::string& rack_name, size_t hosts_in_rack, Rate rate) {
   if (!rate.known() && !hosts_.contains(host_name)) return false;
   Gauge& host = hosts_[host_name];
   Gauge& rack = racks_[rack_name];
   const double change = rate.bytes_per_s - std::exchange(host.latest, rate.bytes_per_s);
   rack.latest = std::max(0.0, rack.latest + change);
   fleet_.latest = std::max(0.0, fleet_.latest + change);
-  const Duration elapsed = now - std::exchange(host.heard_at, now);
-  const bool near_peak = host.latest < kNearPeak * host.peak.rate && host.peak.rate < kNearPeak * host.latest;
-  host.plateau = near_peak ? host.plateau + elapsed : 0s;
-  host.received = near_peak ? host.received + rate.in(elapsed) : Bytes{};
   if (!rate.known()) return false;
 
   host.peak.raise(host.latest, kFading);
@@ -53,9 +46,9 @@ bool Intakes::on_report(Time now, const std::string& host_name, const std::strin
   return true;
 }
 
-Intakes::Ingress Intakes::ingress(const std::string& host) const {
+Rate Intakes::peak(const std::string& host) const {
   const Gauge* gauge = find(hosts_, host);
-  return gauge ? Ingress{{gauge->peak.rate}, gauge->plateau, gauge->received} : Ingress{};
+  return {gauge ? gauge->peak.rate : 0};
 }
 
 bool Intakes::on_declared_link(Rate capacity) {
@@ -68,8 +61,9 @@ double Intakes::capped(double width, Rate cap) const {
 
 // A declared capacity holds until the host has received more.
 double Intakes::host_width(const std::string& host, const Declared& link) const {
-  if (link.capacity.known()) return capped(width_of(std::max(link.capacity, ingress(host).peak)), link.cap);
   const Gauge* gauge = find(hosts_, host);
+  if (gauge && gauge->capacity.known()) return capped(width_of(gauge->capacity), link.cap);
+  if (link.capacity.known()) return capped(width_of(std::max(link.capacity, peak(host))), link.cap);
   return capped(best_width() * (gauge ? gauge->peak.share_of(best_host_) : 1), link.cap);
 }
 

@@ -1,7 +1,7 @@
 // Estimates how fast each host and each rack can receive, from what is declared and from what they have received.
 //
 // The most that a host has received is only a lower bound: it may never have been sent more. Placement can afford to
-// act on that. Redirection throws bytes away, and needs more evidence (redirection.h).
+// act on that. Redirection throws bytes away, and needs more evidence (redirection/bottlenecks.h).
 #pragma once
 
 #include <map>
@@ -18,17 +18,12 @@ class Intakes {
     Rate capacity;
     Rate cap;
   };
-  // What a host has been seen to receive.
-  struct Ingress {
-    // Unknown if it has received nothing.
-    Rate peak;
-    // For how long, up to its last report, its rate has stayed near that; and what it received meanwhile.
-    Duration plateau{};
-    Bytes received;
-  };
 
   // `rate` is what the host received since its last report. Returns whether it may have changed any width.
-  bool on_report(Time now, const std::string& host, const std::string& rack, size_t hosts_in_rack, Rate rate);
+  bool on_report(const std::string& host, const std::string& rack, size_t hosts_in_rack, Rate rate);
+  // The host's link has been found to take no more than this, whatever is declared or it once took. An unknown rate
+  // ends that.
+  void set_measured_capacity(const std::string& host, Rate capacity) { hosts_[host].capacity = capacity; }
   // It has no host left.
   void forget_rack(const std::string& rack) { racks_.erase(rack); }
   // Returns whether the unit of widths has changed.
@@ -42,7 +37,10 @@ class Intakes {
   double rack_width(const std::string& rack, size_t hosts_in_rack, double links, const Declared& uplink) const;
   // The width is far below the best host's.
   bool looks_slow(double width) const { return 3 * width < best_width(); }
-  Ingress ingress(const std::string& host) const;
+  // The most that the host has received.
+  Rate peak(const std::string& host) const;
+  // The most that any host has received, or is declared to be able to.
+  Rate best() const { return std::max(fastest_declared_, Rate{best_host_.rate}); }
   // The most that all hosts together have received.
   Rate fleet() const { return {fleet_.peak.rate}; }
 
@@ -56,10 +54,8 @@ class Intakes {
   struct Gauge {
     double latest = 0;
     Peak peak;
-    // Of a host. See Ingress.
-    Time heard_at;
-    Duration plateau{};
-    Bytes received;
+    // Of a host. See set_measured_capacity.
+    Rate capacity;
   };
 
   double width_of(Rate rate) const { return rate.bytes_per_s / unit().bytes_per_s; }

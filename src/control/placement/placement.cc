@@ -309,12 +309,12 @@ Duration Placement::time_to_send(const Host& source) const {
   return seat ? time_to_send(source, seat->unsent) : Duration::zero();
 }
 
-Duration Placement::time_if_sent_alone(const Host& destination, Bytes size) const {
-  return time_for(size, width(destination));
+Duration Placement::time_if_sent_alone(const Host& source, const Host& destination, Bytes size) const {
+  return std::max(time_to_send(source, size), time_for(size, width(destination)));
 }
 
 Duration Placement::time_if_sent_last(const Host& source, const Host& destination, Bytes size) const {
-  return time_to_send(source) + time_if_sent_alone(destination, size);
+  return time_to_send(source) + time_for(size, width(destination));
 }
 
 const Host* Placement::absent_host_for(const Wish& wish) const {

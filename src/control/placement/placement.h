@@ -90,7 +90,11 @@ class Placement : public Fleet::Listener {
   // Whatever their sizes.
   bool has_room_for_two_vms(const Host& host) const;
   const HostFailures& failures() const { return failures_; }
-  Intakes::Ingress ingress(const Host& host) const { return intakes_.ingress(host.name); }
+  // See Intakes.
+  void set_measured_capacity(const Host& host, Rate capacity);
+  Rate best_ingress() const { return intakes_.best(); }
+  Rate peak_ingress(const Host& host) const { return intakes_.peak(host.name); }
+  Rate ingress_capacity(const Host& host) const { return {intakes_.unit().bytes_per_s * width(host)}; }
   Bytes incoming(const Host& host) const { return seats_.at(&host).incoming; }
   double width(const Host& host) const { return seats_.at(&host).width; }
   // It has hardly any VMs on their way to it, or will have them all within `lead`.
@@ -101,7 +105,7 @@ class Placement : public Fleet::Listener {
   Duration time_to_receive(const Host& host, Bytes more) const;
   // For what the source's open attempts have yet to send, if its destinations keep up.
   Duration time_to_send(const Host& source) const;
-  Duration time_if_sent_alone(const Host& destination, Bytes size) const;
+  Duration time_if_sent_alone(const Host& source, const Host& destination, Bytes size) const;
   Duration time_if_sent_last(const Host& source, const Host& destination, Bytes size) const;
   // The least that the running drains can still take.
   Duration time_left_in_drains() const { return time_left_in_drains_; }

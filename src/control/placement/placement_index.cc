@@ -88,7 +88,12 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
   if (++seats_[&host].rates_reported <= kFirstRates && now < rush_until_) return;
   const std::string& rack = host.spec().rack();
   const Rate rate = Rate::of(Bytes{heartbeat.received_bytes_per_s()}, 1s);
-  if (intakes_.on_report(now, host.name, rack, racks_[rack].hosts, rate)) on_report_about(host);
+  if (intakes_.on_report(host.name, rack, racks_[rack].hosts, rate)) on_report_about(host);
+}
+
+void Placement::set_measured_capacity(const Host& host, Rate capacity) {
+  intakes_.set_measured_capacity(host.name, capacity);
+  recount(host);
 }
 
 // Reports only move a host a little within the indexes, so among thousands of migrations most are passed over.

@@ -1,6 +1,8 @@
 // Keeps a sliding window of each suspect's ingress rates.
 #include "control/redirection/bottlenecks.h"
 
+#include <utility>
+
 namespace baton::control {
 namespace {
 
@@ -45,7 +47,7 @@ std::optional<Bottlenecks::Finding> Bottlenecks::on_ingress(Time now, const std:
     ++limited;
   }
   if (limited < kShareOfReportsLimited * static_cast<double>(samples.size()) || !highest.known()) return std::nullopt;
-  return Finding{{std::max(sum / limited, highest.bytes_per_s / kReportError)}, samples.front().from};
+  return Finding{{std::max(sum / limited, highest.bytes_per_s / kReportError)}, highest, samples.front().from};
 }
 
 std::optional<Rate> Bottlenecks::rate_if_limiting(Time now, const std::string& host) const {

@@ -16,7 +16,9 @@ namespace baton::control {
 class Bottlenecks {
  public:
   struct Finding {
+    // The mean of its reports, and the highest.
     Rate rate;
+    Rate highest;
     // When the reports that show it began.
     Time since;
   };

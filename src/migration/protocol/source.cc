@@ -361,7 +361,10 @@ void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions
   armed_ = attempt.state() == cluster::Attempt::ARMED && !awaits_voters_;
   wants_claim_ |= attempt.state() == cluster::Attempt::ARMED && stage_ == Stage::kPrecopy;
   if (attempt.cancel()) end(failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it"), actions);
-  if (attempt.unwanted() && stage_ < Stage::kPausing) end(destination_cordoned(attempt.destination()), actions);
+  if (attempt.unwanted() && stage_ < Stage::kPausing) {
+    end(attempt.has_unwanted_ending() ? attempt.unwanted_ending() : destination_cordoned(attempt.destination()),
+        actions);
+  }
 }
 
 void Source::on_claim(bool shared, const std::string& obstacle) {

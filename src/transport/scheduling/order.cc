@@ -104,7 +104,7 @@ std::vector<Claim> Order::claims(Time now) {
       claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kReserved, Scope::kEverything});
     } else if (!paused && outflow.has_work(initial)) {
       claims.push_back({entry.get(), entry->goes_last() ? Urgency::kFlooding : Urgency::kInitial, initial});
-    } else if (!entry->held_back && devices_first && outflow.has_device_work()) {
+    } else if (!entry->held_back && devices_first && outflow.has_work(Scope::kDevices)) {
       // It is rounded, or attempts that are about level would change places at every chunk.
       const Duration load_left = load - load % (5 * tuning_.tick);
       claims.push_back({entry.get(), Urgency::kSlowDevices, Scope::kEverything, /*early=*/false, load_left});

@@ -50,7 +50,7 @@ void Outflow::on_status(const vm::DeviceStatus& status) {
 
   // Estimates can be too high. A device that had room and gave nothing is not asked again until it says more.
   if (!grew && !status.regrew()) stream.initial_pending = false;
-  if (std::exchange(stream.reading, std::nullopt) != Scope::kEverything) return;
+  if (std::exchange(stream.reading, std::nullopt) != Scope::kDevices) return;
   if (!stream.round_end) stream.round_end = stream.read + stream.unread.count();
   if (grew && !stream.unread.none() && stream.read < *stream.round_end) return;
   stream.in_round = false;
@@ -62,6 +62,7 @@ void Outflow::on_loading(const peer::Loading& loading) {
     if (device.device() >= streams_.size()) continue;
     Stream& stream = streams_[device.device()];
     stream.taken = std::clamp(device.taken(), stream.taken, stream.sent);
+    stream.loaded = std::max(stream.loaded, device.loaded());
   }
   refresh();
 }
@@ -130,31 +131,31 @@ void Outflow::refresh() {
   longest_stream_left_ = {};
   for (const Stream& stream : streams_)
     longest_stream_left_ = std::max(longest_stream_left_, stream.unread + Bytes{stream.read - stream.sent});
-  for (const Scope scope : {Scope::kScouts, Scope::kInitial, Scope::kEverything}) {
+  for (const Scope scope : {Scope::kScouts, Scope::kInitial, Scope::kDevices}) {
     const auto busy = [&](const Stream& stream) {
       return sendable(stream, for_devices(scope)) > 0 || wants_read(stream, for_devices(scope)) ||
              (stream.reading && *stream.reading <= scope && !read_is_overdue_);
     };
-    const bool memory = scope == Scope::kEverything && !memory_.round_left().none();
-    const bool devices = std::ranges::any_of(streams_, busy);
-    if (scope == Scope::kEverything) device_work_ = demand_.round > 0 && devices;
-    work_[static_cast<size_t>(scope)] = demand_.round > 0 && (unconfirmed_.has_lost() || memory || devices);
+    work_[static_cast<size_t>(scope)] =
+        demand_.round > 0 && (unconfirmed_.has_lost() || std::ranges::any_of(streams_, busy));
   }
+  work_[static_cast<size_t>(Scope::kEverything)] =
+      has_work(Scope::kDevices) || (demand_.round > 0 && !memory_.round_left().none());
 }
 
 bool Outflow::wants_read(const Stream& stream, Scope scope) const {
   const Bytes room = Bytes{stream.taken} + stream.window - Bytes{stream.read};
   if (stream.reading || room.none()) return false;
-  if (scope == Scope::kEverything && demand_.to_the_end) return !stream.ended;
+  if (scope == Scope::kDevices && demand_.to_the_end) return !stream.ended;
   // Few large reads cost less than many small ones.
   if (room < stream.window / 2) return false;
   if (stream.initial_pending && (scope != Scope::kScouts || (stream.scout && !stream.first_batch_end))) return true;
-  return scope == Scope::kEverything && stream.in_round;
+  return scope == Scope::kDevices && stream.in_round;
 }
 
 uint64_t Outflow::sendable(const Stream& stream, Scope scope) const {
   // Initial state cannot be read while older state fills the window, so that is just as urgent.
-  uint64_t end = scope == Scope::kEverything || stream.initial_pending ? stream.read : stream.initial_end;
+  uint64_t end = scope == Scope::kDevices || stream.initial_pending ? stream.read : stream.initial_end;
   if (scope == Scope::kScouts) end = stream.scout ? stream.first_batch_end.value_or(end) : 0;
   return end - std::min(end, stream.sent);
 }
@@ -171,7 +172,7 @@ bool Outflow::plan_read(Scope scope, vm::Read& read) {
   for (uint32_t number = 0; number < streams_.size(); ++number) {
     Stream& stream = streams_[number];
     if (!wants_read(stream, scope)) continue;
-    const bool bulk = scope == Scope::kEverything && (stream.in_round || demand_.to_the_end);
+    const bool bulk = scope == Scope::kDevices && (stream.in_round || demand_.to_the_end);
     stream.reading = bulk ? scope : std::min(scope, Scope::kInitial);
     ++reads_out_;
     vm::Read::Device& device = *read.add_devices();
@@ -213,7 +214,7 @@ bool Outflow::next_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
   }
   sent_ += Bytes{chunk.bytes()};
   in_flight_ += Bytes{chunk.bytes()};
-  begun_ |= scope == Scope::kEverything;
+  begun_ |= scope >= Scope::kDevices;
   refresh();
   return chunk.bytes() > 0;
 }
@@ -262,6 +263,28 @@ void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
   flow.sent = sent_;
   flow.arrived = arrived_;
   flow.memory_chunks = memory_chunks_;
+}
+
+// A load of initial state may take any time, and says nothing of the device's rate.
+void Outflow::report_loads(Time now, cluster::HostHeartbeat::VmReport& report) {
+  constexpr Bytes kWorthTiming = 1_MiB;
+  const std::optional<Time> since = std::exchange(loads_reported_at_, now);
+  for (uint32_t number = 0; number < streams_.size(); ++number) {
+    Stream& stream = streams_[number];
+    const Bytes taken{stream.taken - std::exchange(stream.taken_at_report, stream.taken)};
+    const bool backed_up = Bytes{stream.landed} - Bytes{stream.taken} >= stream.window / 4 &&
+                           stream.loaded >= stream.initial_end && !stream.initial_pending;
+    const auto before =
+        std::exchange(stream.backed_up_at_report, backed_up ? std::optional{stream.initial_end} : std::nullopt);
+    const Bytes left = stream.unread + Bytes{stream.read - stream.taken};
+    if (!since || taken.none() || left < kWorthTiming) continue;
+    cluster::HostHeartbeat::DeviceLoad& load = *report.add_device_loads();
+    load.set_device(number);
+    load.set_bytes_per_s(Rate::of(taken, now - *since).in(1s).count());
+    load.set_bytes_taken(stream.taken);
+    load.set_bytes_left(left.count());
+    load.set_backed_up(backed_up && before == stream.initial_end);
+  }
 }
 
 }  // namespace baton::transport

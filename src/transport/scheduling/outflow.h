@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "baton/cluster.pb.h"
 #include "hypervisor/hypervisor.h"
 #include "migration/flow.h"
 #include "transport/scheduling/losing_ground.h"
@@ -20,6 +21,8 @@ class Outflow {
     // one shows how long the group takes to load, and so how late the others' can be sent.
     kScouts,
     kInitial,
+    // All that its devices have, and no memory.
+    kDevices,
     kEverything,
   };
 
@@ -40,8 +43,6 @@ class Outflow {
 
   // Whether it has bytes to send, or could read some. A device that has no room at the destination has neither.
   bool has_work(Scope scope) const { return work_[static_cast<size_t>(scope)]; }
-  // The same, leaving memory out.
-  bool has_device_work() const { return device_work_; }
   // A read that has been out for `patience` stops counting as work, so that the link goes to other attempts.
   void watch_reads(Time now, Duration patience);
   // Asks devices for whatever fits their windows. False if there is nothing to ask.
@@ -67,6 +68,8 @@ class Outflow {
   bool gains_nothing() const { return gains_nothing_; }
   // Fills in the fields that are about the attempt rather than its path.
   void describe(Time now, Duration tick, migration::Flow& flow);
+  // Adds `device_loads`, for the time since the last call.
+  void report_loads(Time now, cluster::HostHeartbeat::VmReport& report);
 
  private:
   // taken <= sent <= read <= taken + window. So a byte stays in the source's ring until the destination is done
@@ -75,6 +78,7 @@ class Outflow {
     Bytes window;
     Bytes first_initial;
     bool scout = false;
+    uint64_t loaded = 0;
     uint64_t taken = 0;
     uint64_t landed = 0;
     uint64_t sent = 0;
@@ -95,13 +99,16 @@ class Outflow {
     bool ended = false;
     // The kind of read that is out, if any.
     std::optional<Scope> reading;
+    // At the last report_loads. The second is `initial_end`, if bulk state was then waiting for the device.
+    uint64_t taken_at_report = 0;
+    std::optional<uint64_t> backed_up_at_report;
 
     bool round_sent() const { return !in_round && sent >= round_end; }
   };
 
   void on_status(const vm::DeviceStatus& status);
   void count_as_landed(const peer::Chunk& chunk);
-  Scope for_devices(Scope scope) const { return devices_held_ ? Scope::kScouts : scope; }
+  Scope for_devices(Scope scope) const { return devices_held_ ? Scope::kScouts : std::min(scope, Scope::kDevices); }
   void refresh();
   void watch_for_flood();
   bool wants_read(const Stream& stream, Scope scope) const;
@@ -115,8 +122,7 @@ class Outflow {
   UnconfirmedChunks unconfirmed_;
   migration::Demand demand_;
   uint64_t round_ = 0;
-  std::array<bool, 3> work_{};
-  bool device_work_ = false;
+  std::array<bool, 4> work_{};
   bool devices_held_ = true;
   bool begun_ = false;
   uint32_t reads_out_ = 0;
@@ -145,6 +151,7 @@ class Outflow {
   Time dirtied_at_{};
   migration::Flow::Writes writes_;
   std::optional<Time> sampled_at_;
+  std::optional<Time> loads_reported_at_;
 };
 
 }  // namespace baton::transport

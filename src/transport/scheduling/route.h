@@ -25,7 +25,9 @@ struct Route {
   ReturnQueue return_queue;
   // Of its destination's link.
   Rate share;
+  // In all, and whether any was since the review before the last.
   Bytes retransmitted;
+  bool is_losing = false;
   // A pause was lost while its state was still on the way, so priority gains less here than it once did.
   bool failed_a_pause = false;
   // What it last carried with the whole bottleneck to itself.
@@ -38,9 +40,15 @@ struct Route {
   migration::Urgency urgency{};
   bool slow = false;
 
+  bool is_busy() const { return serving > 0 && path.rate_is_settled(); }
   Duration queue() const { return path.round_trip() - std::min(distance, path.round_trip()); }
 };
 
 using Routes = std::map<LinkId, Route>;
+
+// Whether a busy route's bottleneck is beyond the host's own link and its rack's uplink. A bottleneck has a queue, and
+// one that is near the host also delays its other routes, and its heartbeats. Queues below `noise` cannot be seen.
+bool is_limited_by_destination(const Route& route, const Routes& all, std::optional<Duration> queue_to_controller,
+                               Duration noise);
 
 }  // namespace baton::transport

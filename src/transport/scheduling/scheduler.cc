@@ -134,10 +134,25 @@ Rate Scheduler::link_rate() const {
   return rate().known() ? rate() : kUntilMeasured;
 }
 
-Rate Scheduler::path_rate(const VmName& vm) const {
+void Scheduler::report(Time now, const VmName& vm, std::optional<Duration> queue_to_controller,
+                       cluster::HostHeartbeat::VmReport& report) {
+  Entry* entry = find(vm);
+  if (!entry) return;
+  entry->outflow.report_loads(now, report);
+  const Route& route = *entry->route;
+  if (!route.is_busy()) return;
+  report.set_path_bytes_per_s(route.path.rate().in(1s).count());
+  // Tenants' flows make queues come and go, and equal paths differ by up to this factor.
+  constexpr double kUnevenBesideTenants = 8;
+  if (has_tenants() && kUnevenBesideTenants * route.path.rate().bytes_per_s > best_path_.bytes_per_s) return;
+  report.set_limited_by_destination(
+      is_limited_by_destination(route, routes_, queue_to_controller, kNoQueue * tuning_.slack));
+}
+
+Duration Scheduler::time_to_load(const VmName& vm) const {
   const Entry* entry = find(vm);
-  if (!entry || entry->route->serving == 0 || !entry->route->path.rate_is_settled()) return {};
-  return entry->route->path.rate();
+  const Rate rate = entry ? entry->outflow.demand().load_rate : Rate{};
+  return rate.known() ? rate.time_for(entry->outflow.longest_stream_left()) : Duration{};
 }
 
 bool Scheduler::on_received(Time now, LinkId link, const peer::Received& received) {
@@ -363,6 +378,7 @@ void Scheduler::review_contention(Time now) {
     queue = std::max(queue, route.queue());
     if (route.serving == 0) continue;
     const Bytes before = std::exchange(route.retransmitted, peers_.retransmitted(link));
+    route.is_losing = route.retransmitted > before;
     contention_.on_retransmitted(route.retransmitted - before);
   }
   contention_.on_queue(queue);

@@ -56,13 +56,17 @@ class Scheduler {
   const cluster::Allowance& allowance() const { return allowance_; }
   // While its link was busy.
   Rate rate() const;
-  // What the VM's path is carrying. Unknown unless that path is being served, and has been kept busy for a while.
-  Rate path_rate(const VmName& vm) const;
+  // Adds what the VM's path and its destination's devices are taking. See is_limited_by_destination for the queue.
+  void report(Time now, const VmName& vm, std::optional<Duration> queue_to_controller,
+              cluster::HostHeartbeat::VmReport& report);
   // It has yet to be added, or was held back at the last pump.
   bool is_waiting(const VmName& vm) const {
     const Entry* entry = find(vm);
     return !entry || entry->held_back;
   }
+  // How long the slowest of the destination's devices needs for the bulk state that it has yet to be sent. 0 if
+  // unknown.
+  Duration time_to_load(const VmName& vm) const;
   bool is_idle(LinkId link) const { return routes_.at(link).path.in_flight().none(); }
 
  private:

@@ -1,0 +1,44 @@
+# Leaving a destination
+
+**The problem.** In `slow-destination`, one VM's destination falls to a fiftieth of its link after 4 s, while three other hosts are idle. The drain took 7 times its floor,
+and only because the link healed. The old redirection could not act: it went by a host's *peak*, which a link that turns slow keeps, and it never withdrew an attempt that had
+sent a quarter of its VM. It also withdrew 2 to 11 attempts between equal hosts in `drain-2000`.
+
+Both faults have one cause. [Four rules in a row](drain-scheduling.md#redirecting-by-predicted-finish-time) tried to tell from rates alone whether a host *could not* receive more, or *was not sent* more.
+Rates do not hold that. With one VM they cannot even tell a slow destination from a slow source, and leaving in the second case sends everything again over the slow link.
+
+**What holds it** is where the queue is. Each path keeps a queue of about 6 ms at its bottleneck. If that is the source's link or uplink, the source's heartbeats wait in it too.
+So the controller echoes a heartbeat's stamp, and the source compares the two round trips. A starved destination answers pings late, and looks the same as a slow link.
+
+| Option | Why not |
+| --- | --- |
+| Send padding to another host, and measure it | The surest. But it needs links that no attempt calls for, and takes bandwidth from a drain whose links are full |
+| Leave on rates alone, and accept a wrong guess | A source that turns slow near the end pays for its whole VM at the slow rate |
+| The one-way delay of heartbeats, measured by the controller | Clocks drift, so a queue that stands for half a minute is forgotten |
+| The destination's round trip to its controller | A busy controller would then make hosts look slow. On the source's side, the same noise only delays leaving |
+
+## Measured
+
+`baton-drain-study`, seeds 1 to 40 of each shape: the geometric mean of drain time over floor, and attempts lost (in how many fleets).
+In the two slow shapes, one link becomes 5 to 60 (for a source, 5 to 10) times slower for good.
+
+| | `equal` | `uneven` | `slow-destination` | `slow-source` | `tenants` |
+| --- | --- | --- | --- | --- | --- |
+| The old rule | 1.082; 0 | 1.185; 179 (27) | 6.55; 57 VMs never moved | 4.09; 6 (4) | 1.087; 9 (2) |
+| Queues, against the least of the source's other paths and its heartbeats; 1.6 times slower than the best | 1.081; 4 (2) | 1.172; 220 (33) | 1.405 | 4.17; 48 (16) | |
+| Other paths count only if twice as fast; a host that once kept up must fall threefold | 1.082; 0 | 1.184; 223 (34) | 1.499 | 4.09; 6 (5) | 1.082; 22 (10) |
+| The credit for an uplink no longer hides a fall; beside tenants a path must fall eightfold | 1.082; 0 | 1.184; 224 (34) | 1.463 | 4.09; 6 (5) | 1.085; 6 (4) |
+
+- **My first guess was that the least queue on any other path is the source's own.** But a link that is dialled while the source is busy never sees an empty queue, so it shows none,
+  and every older path looked limited by its destination. That was the 48.
+- **A mean over two reports hides a host that went idle between them.** Whether a host is slow now goes by its highest report.
+- **Hosts behind one full uplink all have a queue at their end**, and get parts of it by chance. Without credit for that, the one with the smallest part looks late.
+- **Patience grows with the work at stake**, as in renting skis: a fault of 2 s must not cost a transfer of minutes. A third of the time to send it again keeps `slow-destination` under 1.9.
+- In `tenants`, all flows go to two of the destinations, so those are not quite equal.
+
+## What it does not see
+
+- A lone path whose bottleneck has under 2 ms of queue. Losses count only beside a faster path, since they do not say where they happen.
+- A slow host in a fleet where no host has yet received more, and no capacity is declared.
+- A controller in the source's own rack does not meet the uplink's queue, which then looks like the destinations'. The credit for uplinks and the threefold fall are what guard against that.
+- A device that is slow over its initial state, which has no rate. One that takes nothing at all is [hung](hung-devices.md).

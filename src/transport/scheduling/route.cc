@@ -1,0 +1,20 @@
+// Compares the queue that one route meets with those on the host's other ways out.
+#include "transport/scheduling/route.h"
+
+namespace baton::transport {
+
+bool is_limited_by_destination(const Route& route, const Routes& all, std::optional<Duration> queue_to_controller,
+                               Duration noise) {
+  const Duration queue = route.queue() - route.path.return_queue();
+  if (queue_to_controller && queue > *queue_to_controller + std::max(*queue_to_controller, noise)) return true;
+
+  // Beside a much faster route, less of a queue shows it; or losses do, where switches' queues are too short to see.
+  // That route may have met the host's queue since its first ping, so its queue counts from the host's least trip.
+  return std::ranges::any_of(all, [&](const auto& each) {
+    const Path& other = each.second.path;
+    if (!each.second.is_busy() || other.rate().bytes_per_s <= 2 * route.path.rate().bytes_per_s) return false;
+    return route.is_losing || queue > other.round_trip() - other.least_trip() - other.return_queue() + noise / 2;
+  });
+}
+
+}  // namespace baton::transport
