@@ -367,7 +367,7 @@ void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions
   }
 }
 
-void Source::on_claim(bool shared, const std::string& obstacle) {
+void Source::on_claim(std::optional<uint64_t> shared, const std::string& obstacle) {
   claimed_ = shared;
   claim_obstacle_ = obstacle;
 }
