@@ -18,6 +18,9 @@ baton_library(baton_simulator
 add_executable(baton-simulate main.cc)
 target_link_libraries(baton-simulate PRIVATE baton_simulator baton_allocator CLI11::CLI11)
 
+add_executable(baton-drain-study drain_study.cc scenarios/stage.cc)
+target_link_libraries(baton-drain-study PRIVATE baton_simulator baton_allocator CLI11::CLI11 GTest::gtest)
+
 baton_test(simulator_test SLOW
   SOURCES scenarios/allowance_test.cc scenarios/alone_test.cc scenarios/cap_usage_test.cc scenarios/crowded_link_test.cc
           scenarios/default_deadline_test.cc scenarios/livelock_warning_test.cc
@@ -27,7 +30,7 @@ baton_test(simulator_test SLOW
           scenarios/resume_test.cc scenarios/returning_hosts_test.cc scenarios/rollback_test.cc
           scenarios/rollout_pace_test.cc scenarios/rollout_test.cc
           scenarios/shared_network_test.cc scenarios/simulator_test.cc scenarios/slow_devices_test.cc scenarios/stage.cc
-          scenarios/standby_test.cc scenarios/throttle_test.cc
+          scenarios/slow_destination_test.cc scenarios/standby_test.cc scenarios/throttle_test.cc
           scenarios/starvation_test.cc scenarios/starved_control_plane_test.cc scenarios/uneven_destinations_test.cc
   USES baton_simulator)
 string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)
