@@ -29,6 +29,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [baseline](baseline.md): the commit that later ones are measured against
 - [leaving-congestion-to-the-kernel](leaving-congestion-to-the-kernel.md): the present transport, one window of rate times round trip, against four others
 - [where-a-full-drain-loses-time](where-a-full-drain-loses-time.md): the start, the middle and the end of `drain-2000`, and what did not speed it up
+- [keeping-sources-apart](keeping-sources-apart.md): why a source fills one destination after another
+- [the-tail-of-a-drain](the-tail-of-a-drain.md): slow devices' state before memory, a path that stayed slow for good, and long paths that lose packets
 - [repeated-chunks](repeated-chunks.md): which copy of a stalled chunk counts
 - [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue, against paced rates
 - [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic

@@ -69,7 +69,7 @@ Each change was then switched off by itself. These are single runs of `fast-host
 | With state on channel 1, and a pause's chunks at full size | 2.11 | 4.05 | 20.1, 27 | The agents' own threads were 75% busy, and now 32%. The check and the grant took 5.7 ms, against 1.2 |
 | Without streaming stores into windows and memory | 2.10 | 4.32 | 15.1, 25 | Landing, in a loop: 0.079 against 0.050 on the EPYC, and 0.20 against 0.09 on the Xeon |
 | With pacing | 2.03 | 4.08 | 14.6, 19 | **Dropping it gains nothing that shows.** Nor in `fast-rack`: 1.11 paced, 1.12 not. Losses may have turned it on in both; that was not checked |
-| Not yet built in: the host sends only for a VM that is paused | 1.96, 2.00 | 3.96, 4.09 | **8.6, 12; 9.7, 14** | Seeds 9201 and 9202. See below |
+| A trial: the host sends only for a VM that is paused | 1.96, 2.00 | 3.96, 4.09 | **8.6, 12; 9.7, 14** | Seeds 9201 and 9202. See below |
 
 A regrowth could not be read while unsent bulk state filled its device's window, so it waited for its VM's turn, and the last VMs' loads
 came after the link had gone idle. That showed in the history of `fast-host` at a 64th of its size. Such bulk state now goes as initial state does.
@@ -97,15 +97,50 @@ VMs of 7 MiB could save about 1%, and each collapse waits for every processor, s
 - **Fewer copies.** Of six outside the kernel, four miss the cache: into and out of the windows, which stand for a device's reads and writes, and OpenSSL's two.
   The two through the socket's buffers stay in the cache. None was removed.
 
+## What `fast-host` waits for
+
+The guess was that it waits for something other than processors, since only 17 to 22 of 32 were busy. Sampling every thread says otherwise. The
+machine has 23 or 24 busy, and on average 12 more threads wait on a run queue, against 3 in the kernel's page allocation. Most sockets have nothing unsent or
+unacknowledged. The channels' threads take 16 cores: half in the kernel's network, a third in AES-GCM and an eighth in copies. Baton's own code is a
+twentieth of them. Why the kernel leaves processors idle while threads wait was not found.
+
+The two changes in bold were ported from 999f4dd0, and not measured again. Each switch by itself, in 201372e9: **single runs** on seed 9421, on a quiet EPYC. `tools/trials/probe.py` in that commit makes them.
+
+| Switch | Over the floor | CPU | Pause: median, longest | `big-devices`, Gbit/s |
+| --- | --- | --- | --- | --- |
+| None, while being sampled or profiled | 2.09, 2.11 | 4.00, 4.16 | 15.9, 20; 14.0, 19 | 56; 57 unsampled |
+| **Real-time priority for the channels' threads in a pause** | 2.03 | 4.05 | **8.1, 10.5** | |
+| **Hold other VMs' state in a pause** | 2.01 | 3.99 | **9.0, 13.8** | |
+| **Both, as built** | 1.98 | 4.00 | **7.9, 10.1** | |
+| Never pace | **1.83** | **3.69** | 13.3, 20 | 58 |
+| A queue of 14 ms, not 6 | 1.84 | 3.84 | 14.5, 30 | 57 |
+| A link's channels on distinct threads | 1.97 | 4.02 | 14.2, 20 | |
+| Collapse 32 MiB a call | 2.13 | 4.19 | 13.4, 19 | 57 |
+| No allocating ahead for devices | 2.01 | 4.00 | 10.6, 21 | |
+| Ordinary turns for the channels' threads | 2.04 | 4.10 | 12.5, 17 | 56 |
+| Real-time priority for them throughout | 2.34 | 4.01 | 10.3, 19 | 51 |
+| They poll for 0.1 ms before they sleep | 2.09 | 4.33 | 14.9, 22 | |
+| One destination at a time | 2.03 | 3.95 | 11.1, 27 | |
+| Copy without `rep movsb` | 1.96 | 3.96 | 12.9, 18 | |
+
+BBR (53 Gbit/s), more channels sooner (58), smaller pieces to hash (55) and fewer wakes of a receiver (57) did nothing for `big-devices`.
+The roofline's one run in that series took 1.94 times the floor, at 3.5 CPU seconds. It has otherwise taken 1.27 to 1.56.
+
+**Priority** also took the median of `idle-pause` from 5.9 to 4.8 ms, and on the Xeon at a load of 50 to 70, with smaller VMs, from between 8.5 and 13 to 3.4. The threads may carry
+other VMs' state too, so they get it only if they are at most half of the processors. **The hold** adds little to that, but needs no privilege. It idles
+the link, so it ends when the pause's bytes have landed, and takes at most a twentieth of the VM's own transfer. Using every channel in a pause, and warming them with
+padding first, gave 4.7 and 4.5 ms, and were left out.
+
+## Reordering looks like loss
+
+A fast host is paced once it retransmits. On the emulated links it always does, since they reorder packets: on the Xeon, the receivers reported every retransmitted
+segment as a duplicate. 3c599520 left such duplicates out of the count, to get the 8% of "never pace". In turn with the old agent it was **slower in all three
+pairs**: 8.16, 2.28 and 3.34 times the floor, against 4.63, 2.07 and 2.19. That machine's cores were taken away for 718, 35 and 97 s, so this may be noise; or unpaced bursts may
+do badly there. It was undone. Three pairs on a quiet machine would settle it.
+
 ## Left to do
 
-- **Hold other VMs' state during a short pause on a fast path.** It met the 15 ms in both runs, and cost no time. The experiment made
-  `link_is_kept` in `Scheduler::choose` true for every paused attempt. On thin links that would idle the link, so it needs limiting to paths
-  that use only workers, and to a pause's first 20 ms or so.
-- **`fast-host` keeps only 17 to 22 of 32 cores busy,** from start to end, and no thread is over 62% busy. So it now waits for something, and
-  saving CPU will gain little. Untried suspects: the path's window, the devices' windows of 8 MiB, and the two links' channels falling unevenly on the workers.
-- **An idle pause** spends 1.4 ms reading and sending 8 MiB, and 3 to 4 ms landing it. Smaller chunks on more threads did not shorten it.
-- The channels' threads have no real-time priority in a pause. On a host with few cores they would then carry other VMs' state at the
-  priority of the paused VM's own processes.
-- Cold memory, and dec5fe2, were not measured beside the figures above. `docs/results.md` does not have them.
+- `fast-host` is still about 1.4 times the roofline's time, and 1.3 times its CPU. The roofline runs on loopback, and on this EPYC it misses the CPU target itself.
+- An idle pause spends 1.7 ms reading and sending 8 MiB, 1.5 to 2 landing it, and 1.4 on all else.
+- dec5fe2 was not measured in turn with the figures above.
 - Private memory for a device's state would save about 0.15.

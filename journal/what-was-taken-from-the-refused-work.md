@@ -14,7 +14,7 @@ speed work and with journals on the guests' storage, for which 4 of 8,000 simula
 **Left there**
 
 - Journals on the storage, and the end of the wait for voters.
-- All speed work: placement in runs, slow devices first, listing in slices, huge pages, and the runner's use of many machines.
+- At first, all speed work. [Placement in runs](keeping-sources-apart.md) and [slow devices first](the-tail-of-a-drain.md) have since been ported.
 - The change to redirections. It showed no gain in four runs, and made one simulated case of twelve worse.
 - The fix for easy VMs under [a rack's cap](bugs/racks-cap-holds-up-an-easy-vm.md). It was taken, and undone since it starved others.
 - More time for a store of over a million keys to start and to be listed, which has no test.

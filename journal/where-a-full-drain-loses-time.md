@@ -19,7 +19,7 @@ machine. A full uplink reads 96% there.
 
 `drain-500`, with two racks of sources and three of destinations, holds 96% throughout and takes 1.11. So the middle is the largest loss, and the cores are not all busy then.
 Our guess, untested: eight source uplinks feed nine destination uplinks, each host sends to one or two destinations chosen with no regard to their rack's load, and so little is in flight that
-a crowded destination rack leaves source uplinks idle. Late wakes would look the same. Running it with twelve destination racks would tell the two apart.
+a crowded destination rack leaves source uplinks idle. Late wakes would look the same. Running it with twelve destination racks would tell the two apart. ([The guess was right](keeping-sources-apart.md).)
 
 ## What we tried
 
