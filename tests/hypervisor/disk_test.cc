@@ -22,6 +22,10 @@ pid_t only_child() {
   return child;
 }
 
+bool overwrite(Disk& disk, const std::filesystem::path& file, std::string_view bytes) {
+  return disk.open(file, O_WRONLY | O_CREAT | O_TRUNC) && disk.write(0, bytes);
+}
+
 class DataDisk : public ::testing::Test {
  protected:
   // An earlier test's process is reaped in the background, and until then would be taken for this one's.
@@ -31,7 +35,7 @@ class DataDisk : public ::testing::Test {
     }
   }
   bool put(Disk& user, const std::string& bytes) const {
-    return user.with_lock(file, [&] { return user.overwrite(file, bytes); });
+    return user.with_lock(file, [&] { return overwrite(user, file, bytes); });
   }
   void kill_its_process() const {
     const pid_t process = only_child();
@@ -54,10 +58,30 @@ TEST_F(DataDisk, ANewerWriteWaitsForAnOlderOneThatIsLate) {
       return put(successor, "newer");
     });
     EXPECT_EQ(newer.wait_for(300ms), std::future_status::timeout);
-    return disk.overwrite(file, "an older one");
+    return overwrite(disk, file, "an older one");
   }));
   EXPECT_TRUE(newer.get());
   EXPECT_EQ(disk.read_small_file(file), "newer");
+}
+
+TEST_F(DataDisk, AReplacementWaitsForAnOlderWriteToo) {
+  for (const Replacement how : {Replacement::kNewFile, Replacement::kExchange, Replacement::kSyncedExchange}) {
+    std::future<bool> newer;
+    ASSERT_TRUE(disk.with_lock(file, [&] {
+      newer = std::async(std::launch::async, [&] { return Disk().replace(file, "newer", how); });
+      EXPECT_EQ(newer.wait_for(100ms), std::future_status::timeout);
+      return overwrite(disk, file, "an older one");
+    }));
+    EXPECT_TRUE(newer.get());
+    EXPECT_EQ(disk.read_small_file(file), "newer");
+  }
+}
+
+TEST_F(DataDisk, AnExchangeLeavesNothingOfLongerContents) {
+  for (const std::string& bytes : {std::string(20'000, 'a'), std::string("b\0b", 3), std::string("c"), std::string()}) {
+    ASSERT_TRUE(disk.replace(file, bytes, Replacement::kExchange));
+    EXPECT_EQ(disk.read_small_file(file), bytes);
+  }
 }
 
 TEST_F(DataDisk, OneFilesLockHoldsUpNoOther) {
@@ -71,7 +95,7 @@ TEST_F(DataDisk, AJobThatLosesItsLockChangesNothingMore) {
   ASSERT_TRUE(put(disk, "first"));
   EXPECT_FALSE(disk.with_lock(file, [&] {
     kill_its_process();
-    return disk.sync() || disk.overwrite(file, "unlocked");
+    return disk.sync_data() || overwrite(disk, file, "unlocked");
   }));
   EXPECT_EQ(Disk().read_small_file(file), "first");
   EXPECT_TRUE(put(disk, "second"));

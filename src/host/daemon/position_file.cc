@@ -2,11 +2,9 @@
 // can leave that file empty. A second file, which is synced, follows it within a second.
 #include "host/daemon/position_file.h"
 
-#include <fcntl.h>
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cstdio>
 
 #include "base/log.h"
 #include "hypervisor/disk/disk.h"
@@ -15,6 +13,7 @@ namespace baton::host {
 namespace {
 
 using hypervisor::Disk;
+using hypervisor::Replacement;
 
 // No VM's name starts with a dot.
 constexpr const char* kName = ".store-position";
@@ -32,17 +31,11 @@ std::string with_checksum(const std::string& bytes) {
   return std::string(kChecksumTag).append(reinterpret_cast<const char*>(&hash), sizeof hash).append(bytes);
 }
 
-bool replace(Disk& disk, const std::filesystem::path& path, const std::string& bytes, bool sync) {
-  const std::filesystem::path draft = path.string() + ".draft";
-  if (!disk.overwrite(draft, bytes)) return false;
-  if (!sync) return disk.rename(draft, path);
-  if (!disk.sync_data()) return false;
-  // The two files take turns, and keep their blocks, so that a full disk can still vote.
-  const bool exchanged = disk.rename(draft, path, RENAME_EXCHANGE);
-  if (!exchanged && !disk.rename(draft, path)) return false;
-  if (!disk.open(path.parent_path(), O_RDONLY) || !disk.sync()) return false;
-  if (!exchanged) disk.overwrite(draft, bytes);
-  return true;
+// All but what changes with each write to the store.
+std::string constant_part(cluster::StorePosition position) {
+  position.clear_revision();
+  position.clear_signature();
+  return position.SerializeAsString();
 }
 
 cluster::StorePosition parse(const std::string& stored) {
@@ -73,16 +66,19 @@ PositionFile::PositionFile(const std::filesystem::path& data_dir)
 
 void PositionFile::keep(const cluster::StorePosition& position) {
   const std::string bytes = with_checksum(position.SerializeAsString());
-  latest_.keep(bytes);
-  synced_.keep(bytes);
+  // A power cut may bring back any of a file's contents, and read() can order those only by their revisions.
+  const std::string before = std::exchange(constant_part_, constant_part(position));
+  latest_.keep(bytes, /*in_new_file=*/before != constant_part_);
+  synced_.keep(bytes, /*in_new_file=*/false);
 }
 
 PositionFile::Writer::Writer(const std::filesystem::path& path, bool sync, Duration rest)
     : thread_([=, this](const std::stop_token& stop) { write_until(stop, path, sync, rest); }) {}
 
-void PositionFile::Writer::keep(const std::string& bytes) {
+void PositionFile::Writer::keep(const std::string& bytes, bool in_new_file) {
   const std::scoped_lock lock(mutex_);
   bytes_ = bytes;
+  needs_new_file_ |= in_new_file;
   if (!std::exchange(unwritten_, true)) changed_.notify_one();
 }
 
@@ -102,14 +98,17 @@ void PositionFile::Writer::write_until(const std::stop_token& stop, const std::f
     const std::string bytes = bytes_;
     std::function<void()> on_written = std::exchange(on_written_, nullptr);
     unwritten_ = false;
+    const bool in_new_file = std::exchange(needs_new_file_, false);
     lock.unlock();
-    const bool written = disk.with_lock(path, [&] { return replace(disk, path, bytes, sync); });
+    const Replacement unsynced = in_new_file ? Replacement::kNewFile : Replacement::kExchange;
+    const bool written = disk.replace(path, bytes, sync ? Replacement::kSyncedExchange : unsynced);
     if (written && on_written) on_written();
     if (std::exchange(was_written, written) && !written) {
       log::warning("cannot keep the store's position, by which this host would show a rollback; repair the disk",
                    {{"file", path.string()}});
     }
     lock.lock();
+    needs_new_file_ |= in_new_file && !written;
     changed_.wait_for(lock, stop, rest, [this] { return on_written_ != nullptr; });
     // A controller asks only once.
     if (!written && on_written && !on_written_ && !stop.stop_requested()) {

@@ -28,7 +28,7 @@ class PositionFile {
   class Writer {
    public:
     Writer(const std::filesystem::path& path, bool sync, Duration rest);
-    void keep(const std::string& bytes);
+    void keep(const std::string& bytes, bool in_new_file);
     // Writes the latest bytes without resting first, and then calls `done`.
     void hurry(std::function<void()> done);
 
@@ -39,10 +39,12 @@ class PositionFile {
     std::condition_variable_any changed_;
     std::string bytes_;
     bool unwritten_ = false;
+    bool needs_new_file_ = false;
     std::function<void()> on_written_;
     std::jthread thread_;
   };
 
+  std::string constant_part_;
   Writer latest_;
   Writer synced_;
 };

@@ -32,6 +32,10 @@ uint64_t byte_for(const fs::path& file) {
   return byte;
 }
 
+std::string locks_of(fs::path file) {
+  return file.replace_filename(kLockFile);
+}
+
 fs::path program() {
   return fs::read_symlink("/proc/self/exe").replace_filename("baton-disk");
 }
@@ -49,12 +53,7 @@ size_t Disk::left_behind() {
 }
 
 bool Disk::with_lock(const fs::path& file, const std::function<bool()>& job, bool is_long) {
-  const auto lock = [&] {
-    lost_ = 0;
-    return call({DiskCall::kLock, byte_for(file), is_long}, fs::path(file).replace_filename(kLockFile).native());
-  };
-  // A process that died while it was idle is noticed only now.
-  if (!lock() && (lost_ == 0 || !lock())) return false;
+  if (!call_afresh({DiskCall::kLock, byte_for(file), is_long}, locks_of(file))) return false;
   const bool done = job();
   const int error = errno;
   call({DiskCall::kRelease});
@@ -70,12 +69,13 @@ std::string Disk::read(uint64_t offset, size_t size) {
   return call({DiskCall::kRead, offset, size}) ? std::move(result_) : "";
 }
 
-bool Disk::overwrite(const fs::path& path, std::string_view bytes) {
-  return open(path, O_WRONLY | O_CREAT) && write(0, bytes) && call({DiskCall::kTruncate, bytes.size()});
+bool Disk::replace(const fs::path& file, std::string_view bytes, Replacement how) {
+  return call_afresh({DiskCall::kReplace, byte_for(file), static_cast<uint64_t>(how)},
+                     (locks_of(file) + '\0' + file.native() + '\0').append(bytes));
 }
 
-bool Disk::rename(const fs::path& from, const fs::path& to, unsigned flags) {
-  return call({.kind = DiskCall::kRename, .number = flags}, from.native() + '\0' + to.native());
+bool Disk::rename(const fs::path& from, const fs::path& to) {
+  return call({DiskCall::kRename}, from.native() + '\0' + to.native());
 }
 
 std::string Disk::read_small_file(const fs::path& path) {
@@ -94,12 +94,16 @@ std::vector<fs::path> Disk::list_files(const fs::path& folder) {
 }
 
 std::optional<std::string> Disk::use_storage(DiskCall storage_call, std::string_view given) {
-  // A process that died while it was idle is noticed only now.
-  for (int tries = 0; tries < 2; ++tries) {
+  return call_afresh(storage_call, given) ? std::optional{std::move(result_)} : std::nullopt;
+}
+
+// A process that died while it was idle is noticed only now.
+bool Disk::call_afresh(DiskCall first_call, std::string_view given) {
+  const auto once = [&] {
     lost_ = 0;
-    if (call(storage_call, given)) return std::move(result_);
-  }
-  return std::nullopt;
+    return call(first_call, given);
+  };
+  return once() || (lost_ != 0 && once());
 }
 
 bool Disk::call(DiskCall call, std::string_view given) {
@@ -107,7 +111,7 @@ bool Disk::call(DiskCall call, std::string_view given) {
   DiskAnswer answer;
   const auto exchange = [&] {
     const int socket = socket_.get();
-    if (!send_all(socket, &call, sizeof call) || !send_all(socket, given.data(), given.size())) return false;
+    if (!send_with_head(socket, call, given)) return false;
     if (!receive_all(socket, &answer, sizeof answer)) return false;
     result_.resize(answer.size);
     return receive_all(socket, result_.data(), result_.size());

@@ -36,20 +36,18 @@ class Disk {
   // Waits until no other process holds the lock for `file`, and holds it for the job. Every change to a file needs it.
   // A full disk may have only one lock for all its files. A job that `is_long` then fails instead of taking it.
   bool with_lock(const std::filesystem::path& file, const std::function<bool()>& job, bool is_long = false);
+  // It takes that lock by itself, and is all one call.
+  bool replace(const std::filesystem::path& file, std::string_view bytes, Replacement how);
 
-  // Closes the file that was open. The next five methods use this one.
+  // Closes the file that was open. The next four methods use this one.
   bool open(const std::filesystem::path& path, int flags);
   // Less than `size`, if the file ends or cannot be read.
   std::string read(uint64_t offset, size_t size);
   bool write(uint64_t offset, std::string_view bytes) { return call({DiskCall::kWrite, offset}, bytes); }
   bool sync_data() { return call({DiskCall::kSyncData}); }
-  bool sync() { return call({DiskCall::kSync}); }
   void drop_cache() { call({DiskCall::kDropCache}); }
 
-  // Opens the file, and makes these its contents. It keeps its blocks.
-  bool overwrite(const std::filesystem::path& path, std::string_view bytes);
-  // With the flags of renameat2.
-  bool rename(const std::filesystem::path& from, const std::filesystem::path& to, unsigned flags = 0);
+  bool rename(const std::filesystem::path& from, const std::filesystem::path& to);
   bool remove(const std::filesystem::path& path) { return call({DiskCall::kRemove}, path.native()); }
   bool make_private_folder(const std::filesystem::path& path) { return call({DiskCall::kMakeFolder}, path.native()); }
 
@@ -62,6 +60,7 @@ class Disk {
   std::optional<std::string> use_storage(DiskCall storage_call, std::string_view given);
 
  private:
+  bool call_afresh(DiskCall first_call, std::string_view given);
   bool call(DiskCall call, std::string_view given = {});
   bool start();
   void lose();

@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <cstdint>
 #include <span>
+#include <string>
+#include <string_view>
 
 namespace baton::hypervisor {
 
@@ -17,6 +19,7 @@ struct DiskCall {
     kOpen,
     kRead,
     kWrite,
+    // Only an agent of 0.3.0 asks for this, for kSync, or for a rename with flags.
     kTruncate,
     kSyncData,
     kSync,
@@ -44,6 +47,9 @@ struct DiskCall {
     kStorageLookForLock,
     kStorageExamineMount,
     kStorageExtend,
+    // It is given the file of locks, the file and its contents. `offset` is the byte to lock, and `number` a
+    // Replacement.
+    kReplace = 100,
   };
 
   Kind kind = kRelease;
@@ -51,6 +57,17 @@ struct DiskCall {
   // Flags, how much to read, the newest file that is known, or the size to extend to.
   uint64_t number = 0;
   uint64_t size = 0;
+};
+
+// How a file gets new contents. Each way writes them to a draft first, so a reader sees the old ones or the new.
+enum class Replacement : uint64_t {
+  // The draft is renamed over the file.
+  kNewFile,
+  // The two change names and keep their blocks, which costs a filesystem far less. After a power cut the file may have
+  // any of its contents since the last kNewFile, or damaged ones.
+  kExchange,
+  // The same, but it lasts. Once the draft exists, it works on a full disk too.
+  kSyncedExchange,
 };
 
 // `size` bytes follow it too.
@@ -91,6 +108,15 @@ inline bool receive_all(int socket, void* data, size_t size) {
     if (received > 0) rest = rest.subspan(received);
   }
   return true;
+}
+
+// A DiskCall or a DiskAnswer, and its bytes. A few go in the same write, so that the other end wakes only once.
+template <typename Head>
+bool send_with_head(int socket, const Head& head, std::string_view bytes) {
+  constexpr size_t kMostToCopy = 16384;
+  const size_t copied = bytes.size() <= kMostToCopy ? bytes.size() : 0;
+  const std::string first = std::string(reinterpret_cast<const char*>(&head), sizeof head).append(bytes, 0, copied);
+  return send_all(socket, first.data(), first.size()) && send_all(socket, bytes.data() + copied, bytes.size() - copied);
 }
 
 }  // namespace baton::hypervisor

@@ -29,14 +29,10 @@ class Server {
       case DiskCall::kLock:
         return lock(given, offset, /*is_long=*/call.number != 0);
       case DiskCall::kRelease:
-        file_ = {};
-        lock_ = {};
-        folder_ = {};
+        release();
         return true;
       case DiskCall::kOpen:
-        file_ = {};
-        file_ = Descriptor{::open(given.c_str(), static_cast<int>(call.number), 0600)};
-        return static_cast<bool>(file_);
+        return open(given, static_cast<int>(call.number));
       case DiskCall::kRead:
         result.resize(call.number);
         return read(offset, result);
@@ -59,6 +55,8 @@ class Server {
         return make_folder(given);
       case DiskCall::kList:
         return list(given, result);
+      case DiskCall::kReplace:
+        return lock_and_replace(given, offset, static_cast<Replacement>(call.number));
       case DiskCall::kStorageCreate:
       case DiskCall::kStorageRead:
       case DiskCall::kStorageReadNewest:
@@ -88,6 +86,46 @@ class Server {
     ::flock(folder_.get(), LOCK_SH);
     struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
     return ::fcntl(lock_.get(), F_SETLKW, &range) == 0;
+  }
+
+  void release() {
+    const int error = errno;
+    file_ = {};
+    lock_ = {};
+    folder_ = {};
+    errno = error;
+  }
+
+  bool open(const std::string& path, int flags) {
+    file_ = {};
+    file_ = Descriptor{::open(path.c_str(), flags, 0600)};
+    return static_cast<bool>(file_);
+  }
+
+  bool lock_and_replace(const std::string& given, off_t byte, Replacement how) {
+    const std::string locks = given.substr(0, given.find('\0'));
+    const std::string path = &given[locks.size() + 1];
+    const std::string_view bytes = std::string_view(given).substr(locks.size() + path.size() + 2);
+    const bool done = lock(locks, byte, /*is_long=*/false) && replace(path, bytes, how);
+    release();
+    return done;
+  }
+
+  bool replace(const std::string& path, std::string_view bytes, Replacement how) {
+    const std::string draft = path + ".draft";
+    const bool sync = how == Replacement::kSyncedExchange;
+    if (!overwrite(draft, bytes) || (sync && ::fdatasync(file_.get()) != 0)) return false;
+    const bool exchanged = how != Replacement::kNewFile &&
+                           ::renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) == 0;
+    if (!exchanged && ::rename(draft.c_str(), path.c_str()) != 0) return false;
+    if (!sync) return true;
+    if (::fsync(folder_.get()) != 0) return false;
+    if (!exchanged) overwrite(draft, bytes);
+    return true;
+  }
+
+  bool overwrite(const std::string& path, std::string_view bytes) {
+    return open(path, O_WRONLY | O_CREAT) && write(0, bytes) && ::ftruncate(file_.get(), std::ssize(bytes)) == 0;
   }
 
   bool read(off_t offset, std::string& bytes) const {
@@ -140,7 +178,7 @@ void serve() {
     DiskAnswer answer;
     if (!server.carry_out(call, given, result)) answer.error = errno;
     answer.size = result.size();
-    if (!send_all(kChannelFd, &answer, sizeof answer) || !send_all(kChannelFd, result.data(), result.size())) return;
+    if (!send_with_head(kChannelFd, answer, result)) return;
   }
 }
 

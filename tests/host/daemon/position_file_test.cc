@@ -1,6 +1,7 @@
 // What a host reads back of the store's position.
 #include "host/daemon/position_file.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -39,6 +40,34 @@ TEST(PositionFile, PrefersASyncedPositionOfALaterGeneration) {
   EXPECT_EQ(PositionFile::read(scratch.path()).generation(), 2);
 }
 
+// What is written over a file's blocks may be undone by a power cut. The links keep each file that has had the name.
+TEST(PositionFile, ReusesAFileOnlyForALaterRevision) {
+  const testing::Scratch scratch;
+  const std::filesystem::path path = scratch.path() / ".store-position";
+  PositionFile file(scratch.path());
+  cluster::StorePosition position;
+  position.set_timeline(7);
+  int kept = 0;
+  const auto keep_reuses_a_file = [&] {
+    position.set_revision(++kept);
+    file.keep(position);
+    std::string bytes;
+    for (; !bytes.ends_with(position.SerializeAsString()); std::this_thread::sleep_for(1ms)) {
+      bytes = hypervisor::Disk().read_small_file(path);
+    }
+    std::filesystem::create_hard_link(path, scratch.path() / std::to_string(kept));
+    return std::filesystem::hard_link_count(path) > 2;
+  };
+  keep_reuses_a_file();
+  keep_reuses_a_file();
+  EXPECT_TRUE(keep_reuses_a_file());
+
+  position.set_generation(2);
+  keep_reuses_a_file();
+  EXPECT_FALSE(keep_reuses_a_file());
+  EXPECT_TRUE(keep_reuses_a_file());
+}
+
 TEST(PositionFile, RepeatsASyncThatFailed) {
   const testing::Scratch scratch;
   const std::filesystem::path folder = scratch.path() / "missing";
@@ -69,7 +98,7 @@ TEST(PositionFile, ConfirmsNoSyncWhileAnEarlierAgentsWriteMayStillLand) {
     file.keep(position);
     file.sync([&] { promise.set_value(); });
     EXPECT_EQ(synced.wait_for(300ms), std::future_status::timeout);
-    return straggler.overwrite(path, "");
+    return straggler.open(path, O_WRONLY | O_CREAT | O_TRUNC);
   }));
   ASSERT_EQ(synced.wait_for(30s), std::future_status::ready);
   EXPECT_NE(straggler.read_small_file(path), "");
