@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <mutex>
@@ -20,6 +21,24 @@ namespace {
 
 // A write takes microseconds unless it meets a stalled writer. Each process on a pause's path may wait once.
 constexpr Duration kLongestWait = 5ms;
+
+constexpr size_t kMostHeldBytes = 16384;
+
+std::string line_of(Time at, std::string_view event, std::span<const History::Field> fields) {
+  nlohmann::ordered_json object{{"t", to_seconds(at.time_since_epoch())}, {"ev", event}};
+  for (const History::Field& field : fields) {
+    std::visit(
+        [&slot = object[std::string(field.name)]]<typename Value>(const Value& value) {
+          if constexpr (std::is_same_v<Value, Time>) {
+            slot = to_seconds(value.time_since_epoch());
+          } else {
+            slot = value;
+          }
+        },
+        field.value);
+  }
+  return object.dump() + '\n';
+}
 
 // A history that cannot be written must not harm the VM. The checker will notice the gap.
 void append(const Descriptor& file, std::string_view lines) {
@@ -49,6 +68,7 @@ class History::Writer {
     thread_ = std::thread([this] { run(); });
   }
   ~Writer() {
+    add("");
     {
       const std::lock_guard lock(mutex_);
       stopping_ = true;
@@ -57,11 +77,27 @@ class History::Writer {
     thread_.join();
   }
 
+  void allow_waiting(bool allowed) { may_wait_ = allowed; }
+
+  void hold(const std::string& line) {
+    std::unique_lock lock(mutex_);
+    held_ += line;
+    if (held_.size() < kMostHeldBytes) return;
+    lock.unlock();
+    add("");
+  }
+
   void add(const std::string& line) {
     std::unique_lock lock(mutex_);
-    unwritten_ += line;
-    const uint64_t end = added_ += line.size();
-    if (late_file_) return append(late_file_, line);
+    const std::string lines = std::exchange(held_, {}) + line;
+    if (lines.empty()) return;
+    if (may_wait_ && unwritten_.empty()) {
+      lock.unlock();
+      return append(file_, lines);
+    }
+    unwritten_ += lines;
+    const uint64_t end = added_ += lines.size();
+    if (late_file_) return append(late_file_, lines);
     has_work_.notify_one();
     if (has_written_.wait_for(lock, kLongestWait, [&] { return written_ >= end; }) || late_file_) return;
     ::mkdir(late_folder_.c_str(), 0700);
@@ -73,6 +109,7 @@ class History::Writer {
   }
 
   void flush() {
+    add("");
     std::unique_lock lock(mutex_);
     const uint64_t end = added_;
     has_written_.wait(lock, [&] { return written_ >= end; });
@@ -123,6 +160,9 @@ class History::Writer {
   std::mutex mutex_;
   std::condition_variable has_work_;
   std::condition_variable has_written_;
+  std::atomic<bool> may_wait_ = false;
+  // Lines that go with the next.
+  std::string held_;
   // Whole lines, which stay here while they are being written; and counts of bytes.
   std::string unwritten_;
   uint64_t added_ = 0;
@@ -142,20 +182,15 @@ void History::flush() const {
 }
 
 void History::record(Time at, std::string_view event, std::span<const Field> fields) const {
-  if (!writer_) return;
-  nlohmann::ordered_json object{{"t", to_seconds(at.time_since_epoch())}, {"ev", event}};
-  for (const Field& field : fields) {
-    std::visit(
-        [&slot = object[std::string(field.name)]]<typename Value>(const Value& value) {
-          if constexpr (std::is_same_v<Value, Time>) {
-            slot = to_seconds(value.time_since_epoch());
-          } else {
-            slot = value;
-          }
-        },
-        field.value);
-  }
-  writer_->add(object.dump() + '\n');
+  if (writer_) writer_->add(line_of(at, event, fields));
+}
+
+void History::record_with_next(Time at, std::string_view event, std::initializer_list<Field> fields) const {
+  if (writer_) writer_->hold(line_of(at, event, fields));
+}
+
+void History::allow_waiting(bool allowed) const {
+  if (writer_) writer_->allow_waiting(allowed);
 }
 
 }  // namespace baton

@@ -3,7 +3,7 @@
 // Many processes share the file, and the kernel's lock on it passes no priority on. So no thread that a pause depends
 // on writes to it: a thread of its own does, and `record` waits for that only briefly. An event that takes longer is
 // kept in a file of this process's, PATH.late-XXXXXX, until it has been written. If the process is killed first, that
-// file stays, and is part of the history.
+// file stays, and is part of the history. That costs two wake-ups an event, so the commonest events avoid it.
 #pragma once
 
 #include <initializer_list>
@@ -33,6 +33,11 @@ class History {
   void record(Time at, std::string_view event, std::initializer_list<Field> fields) const {
     record(at, event, std::span{fields});
   }
+  // For an event that matters only if this process records a later one. It is written with that one, and is lost if the
+  // process is killed first.
+  void record_with_next(Time at, std::string_view event, std::initializer_list<Field> fields) const;
+  // While no pause can be waiting for the threads that record, they may write to the shared file themselves.
+  void allow_waiting(bool allowed) const;
   // Waits until the shared file has every event, however long that takes. Never call it in a pause.
   void flush() const;
 

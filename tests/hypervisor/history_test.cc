@@ -67,6 +67,29 @@ TEST_F(StalledHistory, GetsItsEventsInOrderOnceItTakesMore) {
   EXPECT_EQ(late_events(), "");
 }
 
+TEST_F(StalledHistory, WritesHeldEventsAheadOfTheNext) {
+  const History history(path);
+  read_pipe();
+  history.record_with_next(Time{1s}, "request", {});
+  history.record_with_next(Time{2s}, "ack", {});
+  EXPECT_EQ(read_pipe(), "");
+  history.record(Time{3s}, "attempt", {});
+  history.flush();
+  EXPECT_THAT(read_pipe(), testing::MatchesRegex(".*request.*ack.*attempt.*"));
+}
+
+TEST_F(StalledHistory, ACallerThatMayWaitDoesNotOvertakeLateEvents) {
+  const History history(path);
+  history.record(Time{1s}, "stop", {});
+  history.allow_waiting(true);
+  history.record(Time{2s}, "input", {});
+  EXPECT_THAT(late_events(), AllOf(HasSubstr("stop"), HasSubstr("input")));
+  std::string written = read_pipe();
+  history.flush();
+  history.record(Time{3s}, "declare", {});
+  EXPECT_THAT(written + read_pipe(), testing::MatchesRegex(".*stop.*input.*declare.*"));
+}
+
 TEST_F(StalledHistory, KeepsTheEventsOfAProcessThatIsKilled) {
   const pid_t child = ::fork();
   if (child == 0) {

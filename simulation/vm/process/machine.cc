@@ -134,6 +134,7 @@ void Machine::record_stop(Time began, Time all_stopped) {
 
 void Machine::hurry(Haste haste) {
   if (std::exchange(haste_, haste) == haste) return;
+  if (hurried()) identity_.history.allow_waiting(false);
   // Whoever gives its priority up first may have to wait before it can do the rest.
   if (haste != Haste::kShortTurns) set_haste(haste);
   devices_.hurry(haste);

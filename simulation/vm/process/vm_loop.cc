@@ -61,6 +61,8 @@ void VmLoop::sleep() {
   agent_.flush();
   if (sender_ && !handover_.source()->pause_can_be_undone()) machine_->hurry(Haste::kShortTurns);
   if (receiver_) machine_->hurry(handover_.destination()->in_pause() ? Haste::kInPause : Haste::kShortTurns);
+  // Every pause begins with Machine::hurry(), which withdraws this.
+  identity_.history.allow_waiting(machine_ && !machine_->hurried() && (receiver_ || machine_->running()));
 
   agent_.watch(poller_);
   guest_.watch(poller_);

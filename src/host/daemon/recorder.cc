@@ -53,8 +53,9 @@ void Recorder::on_phase(const Subject& subject, v1::Phase phase) {
   if (order == TestPoints::Order::kCorrupt) handlers_.corrupt(subject.vm, subject.attempt);
 }
 
+// Requests and acknowledgments justify a pause, whose phase is recorded after them.
 void Recorder::on_request(const Subject& subject, uint32_t device, uint64_t request) {
-  history_.record(
+  history_.record_with_next(
       Time::clock::now(), "request",
       {{"vm", subject.vm.value}, {"attempt", label_of(subject)}, {"device", uint64_t{device}}, {"request", request}});
   log_about(subject, log::Level::kDebug, "request", {{"device", device}, {"request", request}});
@@ -62,12 +63,12 @@ void Recorder::on_request(const Subject& subject, uint32_t device, uint64_t requ
 }
 
 void Recorder::on_ack(const Subject& subject, uint32_t device, uint64_t request, bool accepted) {
-  history_.record(Time::clock::now(), "ack",
-                  {{"vm", subject.vm.value},
-                   {"attempt", label_of(subject)},
-                   {"device", uint64_t{device}},
-                   {"request", request},
-                   {"accepted", accepted}});
+  history_.record_with_next(Time::clock::now(), "ack",
+                            {{"vm", subject.vm.value},
+                             {"attempt", label_of(subject)},
+                             {"device", uint64_t{device}},
+                             {"request", request},
+                             {"accepted", accepted}});
   log_about(subject, log::Level::kDebug, "acknowledgment",
             {{"device", device}, {"request", request}, {"accepted", accepted}});
   metrics_.on_ack(subject, device, request, accepted);
