@@ -48,6 +48,7 @@ absl::Status validate_behaviours(const v1::VmSpec& spec) {
               "a guest's behaviour, such as --dirty or --packed, is only for the backend \"simulated\"");
   const v1::GuestBehaviour& behaviour = spec.behaviour();
   checks.within("zero_fraction", behaviour.zero_fraction(), 0, 1);
+  checks.within("text_fraction", behaviour.text_fraction(), 0, 1);
   checks.within("hot_fraction", behaviour.hot_fraction(), 0, 1);
   checks.amount("dirty_bytes_per_s", behaviour.dirty_bytes_per_s());
   checks.amount("page_skew", behaviour.page_skew());

@@ -138,6 +138,7 @@ VmGroup read_group(Keys& keys, uint64_t seed) {
   group.spec.set_memory_bytes(keys.bytes("memory_mib", 64, kMiB));
   v1::GuestBehaviour& behaviour = *group.spec.mutable_behaviour();
   behaviour.set_zero_fraction(keys.number("zero_fraction", 0));
+  behaviour.set_text_fraction(keys.number("text_fraction", 0));
   behaviour.set_dirty_bytes_per_s(keys.number("dirty_mib_s", 0) * kMiB);
   behaviour.set_hot_fraction(keys.number("hot_fraction", 0.1));
   behaviour.set_page_skew(keys.number("page_skew", 0));

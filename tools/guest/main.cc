@@ -8,8 +8,8 @@
 //   audit              "ok BAD_PAGES BAD_BLOCKS BAD_ANSWERS", after checking all the memory that it has filled
 //   ping               "ok"
 //
-// The kernel's command line sets fill and hot (MiB), dirty (KiB/s), disk_load (0 or 1) and devices (how many to keep
-// reading), which reach it as variables.
+// The kernel's command line sets fill and hot (MiB), text (millionths of the pages), dirty (KiB/s), disk_load (0 or 1)
+// and devices (how many to keep reading), which reach it as variables.
 #include <fcntl.h>
 #include <linux/input.h>
 #include <netinet/in.h>
@@ -28,6 +28,8 @@
 #include <string>
 #include <thread>
 #include <vector>
+
+#include "simulation/vm/base/text.h"
 
 namespace {
 
@@ -60,6 +62,13 @@ std::vector<Page> memory;
 uint64_t setting(const char* name) {
   const char* value = std::getenv(name);
   return value != nullptr ? std::strtoull(value, nullptr, 10) : 0;
+}
+
+// What that page of `memory` holds until it is rewritten.
+void fill_as_at_boot(Page& page, uint64_t number) {
+  static const double kTextFraction = static_cast<double>(setting("text")) / 1e6;
+  if (!baton::sim::holds_text(0, number, kTextFraction)) return page.fill((number + 1) * page.words.size());
+  baton::sim::fill_with_text(std::as_writable_bytes(std::span(page.words)), baton::sim::draw(0, number));
 }
 
 int open_disk() {
@@ -142,8 +151,8 @@ void check_devices(uint64_t devices) {
 // The first word of a page is rewrite()'s to check.
 std::string audit() {
   Page expected{};
-  for (uint64_t seed = 0; const Page& page : memory) {
-    expected.fill(seed += page.words.size());
+  for (uint64_t number = 0; const Page& page : memory) {
+    fill_as_at_boot(expected, number++);
     if (!std::equal(page.words.begin() + 1, page.words.end(), expected.words.begin() + 1)) ++bad_pages;
   }
   return "ok " + std::to_string(bad_pages) + ' ' + std::to_string(bad_blocks) + ' ' + std::to_string(bad_answers);
@@ -202,7 +211,7 @@ int main() {
     return 2;
   }
   memory.resize(std::max(setting("fill"), setting("hot")) * kPagesInAMiB);
-  for (uint64_t seed = 0; Page & page : memory) page.fill(seed += page.words.size());
+  for (uint64_t number = 0; Page & page : memory) fill_as_at_boot(page, number++);
   if (setting("hot") > 0) {
     std::thread(rewrite, setting("hot") * kPagesInAMiB, setting("dirty") / 4).detach();
   }

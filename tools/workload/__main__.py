@@ -37,7 +37,7 @@ def _arguments():
     )
     parser.add_argument(
         "--virsh",
-        metavar="AT_ONCE,CHANNELS,DOWNTIME_MS",
+        metavar="AT_ONCE,CHANNELS,DOWNTIME_MS[,ZSTD_LEVEL]",
         help="instead of running Baton, drain the real guests with virsh migrate --live, so many from each source",
     )
     split = parser.add_argument_group("on several machines (workloads/README.md)")

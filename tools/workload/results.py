@@ -37,6 +37,7 @@ def _lines(summary):
     yield "retries", _say(summary, attempts_lost="{} attempts lost")
     yield "pause", _spread(summary["pause_ms"], "ms")
     yield "blackout", _spread(summary["blackout_ms"], "ms")
+    yield "work lost", _spread(summary["work_lost_percent"], "% during the copy")
     yield "guest lost", _spread(summary["guest_lost_ms"], "ms")
     yield "migration", _spread(summary["migration_s"], "s")
     yield "abort", _spread(summary["abort_s"], "s")

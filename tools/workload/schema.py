@@ -72,6 +72,7 @@ class HostGroup:
     racks: int = key(1, least=1)
     link_mbit: float = 0
     vm_slots: int = 64
+    cores: int = 0
     memory_gib: float = 0
     device_slots: int = 0
     protocol: str = key("reusable", one_of=("reusable", "legacy"))
@@ -131,6 +132,7 @@ class VmGroup:
     memory_mib: float = key(64, above=0)
     size_spread: float = key(1.0, least=1)
     zero_fraction: float = key(0.0, most=1)
+    text_fraction: float = key(0.0, most=1)
     dirty_mib_s: float = 0.0
     hot_fraction: float = key(0.1, most=1)
     page_skew: float = 0.0

@@ -14,6 +14,7 @@ def vm_spec(vm, seed):
         behaviour=spec_pb.GuestBehaviour(
             seed=int.from_bytes(hashlib.blake2b(f"{seed} {vm.name}".encode(), digest_size=8).digest()),
             zero_fraction=group.zero_fraction,
+            text_fraction=group.text_fraction,
             dirty_bytes_per_s=vm.scaled(group.dirty_mib_s),
             hot_fraction=group.hot_fraction,
             page_skew=group.page_skew,

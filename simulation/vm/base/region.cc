@@ -8,6 +8,7 @@
 #include "simulation/vm/base/hash.h"
 #include "simulation/vm/base/parallel.h"
 #include "simulation/vm/base/random.h"
+#include "simulation/vm/base/text.h"
 
 namespace baton::sim {
 namespace {
@@ -77,7 +78,8 @@ void Region::generate(Run run, uint64_t version) const {
     if (!hurried_) allocate(piece);
     update(piece, [&](uint64_t block) {
       const std::span<std::byte> content = file_ ? bytes({block, 1}) : std::span(scratch).first(shape_.block_size);
-      fill_randomly(content, draw(draw(shape_.key, block), version));
+      const auto fill = holds_text(shape_.key, block, shape_.text_fraction) ? fill_with_text : fill_randomly;
+      fill(content, draw(draw(shape_.key, block), version));
       return hash_block(block, content);
     });
   });

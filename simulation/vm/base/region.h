@@ -16,6 +16,8 @@ struct RegionShape {
   uint64_t blocks = 0;
   // Decides the content, and salts the hashes.
   uint64_t key = 0;
+  // The share of the blocks that hold text.
+  double text_fraction = 0;
 
   uint64_t size() const { return block_size * blocks; }
   // The size of its ledger.
@@ -37,7 +39,7 @@ class Region {
   Bytes nonzero_bytes() const;
   bool is_free(uint64_t block) const { return hashes_[block] == 0; }
 
-  // Fills blocks with incompressible content that no other place or version has.
+  // Fills blocks with content that no other place or version has. Only text can be compressed.
   void generate(Run run, uint64_t version) const;
   // While this is set, that allocates only the pages that it writes. Huge ones can take a good part of a second to
   // find.

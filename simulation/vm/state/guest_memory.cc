@@ -16,7 +16,8 @@ using hypervisor::kPage;
 using hypervisor::kWordBits;
 
 RegionShape shape_of(const v1::VmSpec& spec) {
-  return {kPage.count(), hypervisor::page_count(spec), key_for(spec.behaviour().seed(), Purpose::kMemory)};
+  return {kPage.count(), hypervisor::page_count(spec), key_for(spec.behaviour().seed(), Purpose::kMemory),
+          spec.behaviour().text_fraction()};
 }
 
 uint64_t share_of(uint64_t pages, double fraction) {

@@ -60,6 +60,7 @@ class Attempt:
     # While it had a destination VM and an open stream.
     streaming_from: float | None = None
     streaming_until: float | None = None
+    # After compression.
     sent_bytes: int = 0
 
 

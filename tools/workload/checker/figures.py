@@ -35,6 +35,7 @@ def compute(timeline):
         "powered_off": fencing.powered_off(timeline),
         **rollouts.figures(timeline),
         "blackout_ms": _spread(real_guests.blackouts_ms(timeline)),
+        "work_lost_percent": _spread(real_guests.work_lost_percent(timeline.events["worked"])),
         "pause_ms": _spread(pause.ms for pause in pauses),
         "pause_without_fault_ms": _spread(pause.ms for pause in pauses if not pause.own_faults),
         # On one clock, and so the figure to trust across machines. It includes the trip of the destination's reply.

@@ -1,5 +1,6 @@
 """What the clients of real guests saw."""
 
+import collections
 from collections.abc import Iterator
 from typing import Any
 
@@ -7,6 +8,8 @@ from .timeline import Timeline
 
 # Shorter waits are not recorded.
 _LEAST_WAIT_MS = 5.0
+# Over less, a guest's pace is mostly noise.
+_SHORTEST_PACE_S = 0.5
 
 
 def connections_survive(timeline: Timeline) -> Iterator[str]:
@@ -27,3 +30,14 @@ def blackouts_ms(timeline: Timeline) -> Iterator[float]:
 def longest_wait_ms(waits: list[dict[str, Any]], vm: str, start: float, end: float) -> float:
     during = (wait for wait in waits if wait["vm"] == vm and wait["t_call"] <= end and start <= wait["t"])
     return max(((wait["t"] - wait["t_call"]) * 1000 for wait in during), default=_LEAST_WAIT_MS)
+
+
+def work_lost_percent(counts: list[dict[str, Any]]) -> Iterator[float]:
+    """For each guest's first attempt: how much more slowly it wrote its pages than it had until then."""
+    by_vm = collections.defaultdict(list)
+    for count in counts:
+        by_vm[count["vm"]].append(count)
+    for booted, began, ended in (each[:3] for each in by_vm.values() if len(each) >= 3 and not each[0]["migrating"]):
+        before, during = began["pages"] - booted["pages"], ended["pages"] - began["pages"]
+        if before > 0 and during >= 0 and began["t"] - booted["t"] >= _SHORTEST_PACE_S:
+            yield 100 * (1 - during / (ended["t"] - began["t"]) * (began["t"] - booted["t"]) / before)

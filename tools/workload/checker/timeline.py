@@ -163,7 +163,7 @@ class Timeline:
         if attempt := self.attempts.get(event["attempt"]):
             attempt.streaming_until = attempt.streaming_until or event["t"]
             if event["host"] == attempt.source:
-                attempt.sent_bytes += event["sent_bytes"]
+                attempt.sent_bytes += event["sent_bytes"] - event.get("saved_bytes", 0)
 
     def _on_throttled(self, event):
         if attempt := self.attempts.get(event["attempt"]):

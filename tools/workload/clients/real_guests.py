@@ -1,7 +1,7 @@
 """Each real guest's outside clients, which hold their TCP connections for as long as it lives.
 
 One writes slots and reads them back, as for any VM. The other asks for nothing, every 2 ms while the guest migrates,
-and records how long it waited.
+and records how long it waited. As each attempt begins and ends, it asks how much work the guest has done.
 """
 
 import asyncio
@@ -130,23 +130,33 @@ class Clients:
         await self._has_run.wait()
         if self._writes:
             self._writer.start(finishing)
+        was_migrating = None
         while not finishing.is_set():
-            await self._ask()
+            migrating = self._migrating.is_set()
+            if migrating == was_migrating:
+                await self._ask("ping")
+            elif stat := await self._ask("stat"):
+                self._history.record("worked", vm=self._vm, pages=int(stat.split()[1]), migrating=migrating)
+                was_migrating = migrating
             if self._migrating.is_set():
                 await asyncio.sleep(_ASK_EVERY_S)
             else:
                 await sleep_unless(self._migrating, _ASK_AT_REST_EVERY_S)
+        if was_migrating and (stat := await self._try("stat")):
+            self._history.record("worked", vm=self._vm, pages=int(stat.split()[1]), migrating=False)
         await _until(lambda: not self._writes or self._writer.is_finished())
         while (flaws := await self._try("audit")) is None:
             await asyncio.sleep(_POLL_S)
         where = {field: self._run[field] for field in ("vm", "host", "step", "sequence")}
         self._history.record("audit", digest=flaws, expected=_FLAWLESS, **where)
 
-    async def _ask(self) -> None:
+    async def _ask(self, request: str) -> str | None:
         await self._asking.dial()
         asked = time.monotonic()
-        if await self._try("ping") is not None and time.monotonic() - asked >= _SHORTEST_WAIT_RECORDED_S:
+        answer = await self._try(request)
+        if answer is not None and time.monotonic() - asked >= _SHORTEST_WAIT_RECORDED_S:
             self._history.record("waited", vm=self._vm, t_call=asked)
+        return answer
 
     async def _try(self, request: str) -> str | None:
         try:

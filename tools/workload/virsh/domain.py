@@ -31,7 +31,7 @@ def xml_of(vm: Vm, plan: Plan, images: Path) -> str:
     <rng model="virtio"><backend model="builtin"/><address type="pci" slot="3"/></rng>
     <serial type="null"/>
     <controller type="usb" model="none"/>
-    <memballoon model="none"/>
+    <memballoon model="virtio" freePageReporting="on"><address type="pci" slot="4"/></memballoon>
   </devices>
 </domain>
 """

@@ -15,7 +15,7 @@ from typing import Any
 from .. import CannotRun, history, plain_tcp
 from ..checker.figures import percentile
 from ..checker.floor import predicted_floor_s
-from ..checker.real_guests import longest_wait_ms
+from ..checker.real_guests import longest_wait_ms, work_lost_percent
 from ..clients import real_guests as clients
 from ..machine import emulators, linux, sandbox
 from ..machine.network import Fabric
@@ -30,14 +30,16 @@ class Tuning:
     at_once: int
     channels: int
     downtime_ms: int
+    # 0 is no compression.
+    zstd_level: int = 0
 
     def __str__(self) -> str:
-        return f"{self.at_once},{self.channels},{self.downtime_ms}"
+        return f"{self.at_once},{self.channels},{self.downtime_ms}" + (f",{self.zstd_level}" if self.zstd_level else "")
 
 
 def tuning(text: str) -> Tuning:
-    if not re.fullmatch(r"[1-9]\d*(,[1-9]\d*){2}", text):
-        raise CannotRun(f"--virsh takes three whole numbers above 0, such as 2,1,30, not {text!r}")
+    if not re.fullmatch(r"[1-9]\d*(,[1-9]\d*){2,3}", text):
+        raise CannotRun(f"--virsh takes three or four whole numbers above 0, such as 2,1,30, not {text!r}")
     return Tuning(*map(int, text.split(",")))
 
 
@@ -99,6 +101,7 @@ def summarize(plan: Plan, events: list[dict[str, Any]]) -> dict[str, Any]:
         "drain_over_floor": round(drain_s / floor_s, 4) if floor_s else None,
         "pause_ms": spread([each["ms"] for each in all_of("downtime")]),
         "blackout_ms": spread([longest_wait_ms(waits, move["vm"], move["t_call"], move["t"]) for move in moves]),
+        "work_lost_percent": spread(lost) if (lost := list(work_lost_percent(all_of("worked")))) else None,
     }
 
 
@@ -156,8 +159,10 @@ class _Drain:
     async def _move(self, vm: Vm) -> str:
         # libvirt cannot tell that the hosts share the disk's folder, and so calls the move unsafe.
         flags = ["--live", "--p2p", "--tls", "--unsafe"]
-        if self._tuning.channels > 1:
+        if self._tuning.channels > 1 or self._tuning.zstd_level:
             flags += ["--parallel", "--parallel-connections", str(self._tuning.channels)]
+        if self._tuning.zstd_level:
+            flags += ["--compressed", "--comp-methods", "zstd", "--comp-zstd-level", str(self._tuning.zstd_level)]
         async with self._turns[vm.host.name]:
             destination = min(self._arriving, key=self._arriving.__getitem__)
             self._arriving[destination] += 1

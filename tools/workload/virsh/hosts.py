@@ -8,6 +8,7 @@ from pathlib import Path
 
 from .. import CannotRun
 from ..machine import linux
+from ..machine.cores import Cores, confined_to
 from ..machine.network import Fabric
 from ..plan import Plan
 
@@ -36,9 +37,11 @@ class Hosts:
         self._folder = folder
         self._certificates = folder / ".certificates"
         self._make_certificates([fabric.address(host) for host in plan.hosts])
-        for host in plan.hosts:
-            self._configure(host)
-            self._start(host, logs / f"{host}.log")
+        cores = Cores(len(plan.hosts))
+        for name, host in plan.hosts.items():
+            self._configure(name)
+            with confined_to(cores.deal(host.group.cores)):
+                self._start(name, logs / f"{name}.log")
 
     async def await_daemon(self, host: str) -> None:
         while not (self._folder / host / "libvirt-sock").exists():
