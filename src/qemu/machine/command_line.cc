@@ -76,6 +76,10 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
   add_images(command, settings, attachments.images);
   for (int boot_index = 0; const Disks::Disk& disk : attachments.disks) add_disk(command, disk, ++boot_index);
   command.add("-device", "virtio-rng-pci");
+  // The guest reports the memory that it frees, which then takes no room and is not sent. QEMU does not count that as a
+  // write, so two copies may differ there. It ignores the reports by itself if the guest has a VFIO device.
+  if (settings.hardware_version() > 0 && !settings.compare_memory())
+    command.add("-device", "virtio-balloon-pci,free-page-reporting=on");
   add_signs_of_failure(command, settings);
   if (incoming) command.add("-incoming", "defer");
   return command;
