@@ -25,6 +25,7 @@ struct Settings {
   // Where proc/ and sys/ describe the machine.
   std::filesystem::path machine_root = "/";
   std::string metrics;
+  std::optional<cpu_set_t> migration_cores;
   std::string log_level = "info";
 };
 

@@ -13,6 +13,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/cores.h"
 #include "base/system_error.h"
 #include "hypervisor/ipc/channel.h"
 #include "hypervisor/ipc/spawn.h"
@@ -86,9 +87,11 @@ Process::Process(CommandLine command) : names_(command.names) {
   Confinement confinement(program, command.files);
   auto [handover, their_handover] = hypervisor::socket_pair();
   const pid_t parent = ::getpid();
+  const cpu_set_t cores = guests_cores();
   pid_ = ::fork();
   if (pid_ < 0) throw_system_error("cannot start QEMU");
   if (pid_ == 0) {
+    ::sched_setaffinity(0, sizeof cores, &cores);
     become_qemu(parent, program.c_str(), argv, command.descriptors, their_errors.get(), their_handover.get(),
                 confinement);
   }
