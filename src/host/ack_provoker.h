@@ -39,6 +39,11 @@ class AckProvoker final : public hypervisor::Hypervisor,
   void send_chunk(LinkId link, transport::Channel channel, peer::Frame frame) override {
     peers_.send_chunk(link, channel, std::move(frame));
   }
+  transport::Compressor* compressor(LinkId link) override { return peers_.compressor(link); }
+  void send_compressed(LinkId link, transport::Channel channel, peer::Frame frame,
+                       transport::Compressed payload) override {
+    peers_.send_compressed(link, channel, std::move(frame), std::move(payload));
+  }
   void set_options(LinkId link, const transport::ChannelOptions& options) override {
     peers_.set_options(link, options);
   }

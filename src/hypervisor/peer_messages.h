@@ -16,6 +16,11 @@ inline bool is_padding(const Chunk& chunk) {
   return !chunk.has_device() && chunk.pages().empty();
 }
 
+// The size of its payload as it crosses the network.
+inline uint64_t wire_bytes(const Chunk& chunk) {
+  return chunk.compressed_bytes() != 0 ? chunk.compressed_bytes() : chunk.bytes();
+}
+
 // They name the same state of a VM.
 inline bool operator==(const Seal& one, const Seal& other) {
   return one.step() == other.step() && one.digest() == other.digest();

@@ -1,3 +1,4 @@
+baton_fuzzer(fuzz_compressed_chunks SOURCES compressed_chunks.cc USES baton_tcp_peers)
 baton_fuzzer(fuzz_peer_frames SOURCES peer_frames.cc USES baton_tcp_peers)
 baton_fuzzer(fuzz_resume SOURCES resume.cc USES baton_scheduler protobuf::libprotobuf)
 baton_fuzzer(fuzz_vm_inputs SOURCES vm_inputs.cc USES baton_sim protobuf::libprotobuf)

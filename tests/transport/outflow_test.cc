@@ -27,8 +27,7 @@ TEST(Outflow, OneWildEstimateDoesNotHideAFlood) {
     outflow.on_devices(
         parse<vm::Devices>(fmt::format("devices {{ offset: {} regrew: true initial_bytes: {} }}", offset, kBatch)));
     outflow.on_devices(parse<vm::Devices>(fmt::format("devices {{ offset: {} read: true }}", offset + kBatch)));
-    peer::Chunk chunk;
-    ASSERT_TRUE(outflow.next_chunk(Outflow::Scope::kInitial, 1_MiB, chunk));
+    ASSERT_TRUE(outflow.next_chunk(Outflow::Scope::kInitial, 1_MiB));
   }
   EXPECT_TRUE(outflow.flooding());
 }
@@ -42,9 +41,7 @@ TEST(Outflow, BulkStateThatKeepsARegrowthFromBeingReadGoesAsInitialStateDoes) {
   outflow.on_devices(parse<vm::Devices>("devices { offset: 65536 read: true dirty_bytes: 400000 }"));
   EXPECT_FALSE(outflow.has_work(Outflow::Scope::kInitial));
   outflow.on_devices(parse<vm::Devices>("devices { offset: 65536 regrew: true initial_bytes: 100 }"));
-  peer::Chunk chunk;
-  ASSERT_TRUE(outflow.next_chunk(Outflow::Scope::kInitial, 1_MiB, chunk));
-  EXPECT_EQ(chunk.bytes(), 65536);
+  EXPECT_EQ(outflow.next_chunk(Outflow::Scope::kInitial, 1_MiB).value().chunk.bytes(), 65536);
 }
 
 class EndlessMemory final : public NoMemory {
@@ -57,10 +54,7 @@ TEST(Outflow, MemoryThatGoesAheadOfInitialStateIsNoFlood) {
   Outflow outflow(parse<v1::VmSpec>("devices { count: 1 initial_bytes: 60000 can_regrow: true }"), 1_MiB, memory);
   outflow.on_demand({.round = 1});
   outflow.on_devices(parse<vm::Devices>("devices { initial_bytes: 60000 }"));
-  for (int chunks = 0; chunks < 100; ++chunks) {
-    peer::Chunk chunk;
-    ASSERT_TRUE(outflow.next_chunk(Outflow::Scope::kEverything, 1_MiB, chunk));
-  }
+  for (int chunks = 0; chunks < 100; ++chunks) ASSERT_TRUE(outflow.next_chunk(Outflow::Scope::kEverything, 1_MiB));
   outflow.release_devices();
   EXPECT_FALSE(outflow.flooding());
 }

@@ -21,6 +21,7 @@ const std::map<std::string, std::string> kFields = {
     {"priority", "priority"},
     {"notice", "notice_ms"},
     {"window", "window"},
+    {"no-compression", "no_compression"},
 };
 
 uint32_t minute_of_week(const std::string& text) {
@@ -124,6 +125,9 @@ void add_policy_flags(CLI::App& command, v1::VmPolicy& policy) {
       command, "--notice", [&](Duration notice) { policy.set_notice_ms(whole_ms("--notice", notice, 30 * 24h)); },
       "Show a planned move for this long before it begins");
   add_window_flags(command, policy);
+  command.add_flag_callback(
+      "--no-compression", [&] { policy.set_no_compression(true); },
+      "Never compress its state, so that the size of a move tells nothing of it");
 }
 
 void add_overrides(CLI::App& command, const std::function<v1::Overrides*()>& overrides) {

@@ -34,6 +34,7 @@ std::string summary(const v1::VmPolicy& policy) {
     parts.push_back(
         fmt::format("window {} to {} UTC", time_of_week(start), time_of_week(start + policy.window().minutes())));
   }
+  if (policy.no_compression()) parts.emplace_back("no compression");
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 

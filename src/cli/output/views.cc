@@ -475,6 +475,8 @@ std::string details(const v1::Migration& migration) {
       {"Took", span_between(migration.started_at(), migration.finished_at())},
       {"Attempts", to_string(migration.attempts())},
       {"Sent", size(tally.sent_bytes())},
+      {"Compressed to",
+       tally.saved_bytes() == 0 ? "" : to_string(Bytes{tally.sent_bytes()} - Bytes{tally.saved_bytes()})},
       {"Pause", span_us(tally.pause_us())},
       {"Guest lost", guest_loss_of(migration)},
       {"Seen", fmt::format("{}, {}, {}", counted(tally.regrowths(), "regrowth"),

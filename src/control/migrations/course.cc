@@ -818,6 +818,7 @@ std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration
 v1::Tally combined(const v1::Tally& earlier, const v1::Tally& latest) {
   v1::Tally sum = latest;
   sum.set_sent_bytes(earlier.sent_bytes() + latest.sent_bytes());
+  sum.set_saved_bytes(earlier.saved_bytes() + latest.saved_bytes());
   sum.set_regrowths(earlier.regrowths() + latest.regrowths());
   sum.set_stale_acks(earlier.stale_acks() + latest.stale_acks());
   sum.set_pauses_undone(earlier.pauses_undone() + latest.pauses_undone());

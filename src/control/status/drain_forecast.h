@@ -35,7 +35,7 @@ class DrainForecast {
   DrainForecast(const Context& context, const Reports& reports, const Drain& drain);
 
   void add_host(const Host& host, const Work& work);
-  // Zero pages are not sent, and dirty ones are sent again. Migrations so far show what that comes to.
+  // Zero pages are not sent, others shrink, and dirty ones are sent again. Migrations so far show what that comes to.
   void add_progress(Bytes done, Bytes sent);
   void add_destination(const Host& host) { destinations_.insert(&host); }
 

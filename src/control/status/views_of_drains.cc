@@ -93,6 +93,10 @@ void shorten(cluster::DrainRecord& record) {
   }
 }
 
+Bytes on_the_wire(const v1::Tally& tally) {
+  return Bytes{tally.sent_bytes()} - Bytes{tally.saved_bytes()};
+}
+
 // An attempt that was lost leaves all of the VM to send.
 void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::Work& work, DrainForecast& forecast) {
   ++work.moving;
@@ -111,7 +115,7 @@ void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::W
   work.left += unsent;
   work.loading += loading_for > Duration::zero() ? 1 : 0;
   work.loading_for = std::max(work.loading_for, loading_for);
-  forecast.add_progress(vm.size - unsent, Bytes{progress.tally().sent_bytes()});
+  forecast.add_progress(vm.size - unsent, on_the_wire(progress.tally()));
 }
 
 bool is_stuck(const Vm& vm, const v1::Progress& progress) {
@@ -227,7 +231,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     if (completed && fleet_.migration(name)->record.finished().order() < drain.record.created().order()) continue;
     // Its source's tally comes a moment after it has completed.
     const bool is_tallied = migration.tally().sent_bytes() > fleet_.migration(name)->record.earlier().sent_bytes();
-    if (completed && vm && is_tallied) census.forecast.add_progress(vm->size, Bytes{migration.tally().sent_bytes()});
+    if (completed && vm && is_tallied) census.forecast.add_progress(vm->size, on_the_wire(migration.tally()));
     // One that is still on any of the drain's hosts has been counted there.
     if (vm && drain.hosts.contains(vm->record.owner())) continue;
     // One that landed on another of them is counted by its next move.

@@ -76,10 +76,12 @@ void Recorder::on_ack(const Subject& subject, uint32_t device, uint64_t request,
 void Recorder::on_attempt_over(const Subject& subject, const v1::Tally& tally) {
   record_attempt(history_, "attempt_over", host_, subject,
                  {{"sent_bytes", tally.sent_bytes()},
+                  {"saved_bytes", tally.saved_bytes()},
                   {"pause_us", tally.pause_us()},
                   {"predicted_pause_us", tally.predicted_pause_us()}});
   log_about(subject, log::Level::kInfo, "attempt over",
             {{"sent_bytes", tally.sent_bytes()},
+             {"saved_bytes", tally.saved_bytes()},
              {"pause_us", tally.pause_us()},
              {"predicted_pause_us", tally.predicted_pause_us()},
              {"pauses_undone", tally.pauses_undone()},

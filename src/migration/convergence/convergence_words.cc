@@ -35,7 +35,7 @@ std::string describe_starvation(const Situation& situation) {
   return fmt::format(
       "starved of bandwidth: it has had {} on average, and {} holds its host's migrations to {}, at "
       "which the {} that is left needs {}",
-      format_rough_bit_rate(Rate::of(flow.sent, situation.age)), cause_of(flow.constraint),
+      format_rough_bit_rate(Rate::of(flow.sent - flow.saved, situation.age)), cause_of(flow.constraint),
       format_rough_bit_rate(flow.host_rate), to_string(situation.copyable()),
       to_string(flow.host_rate.time_for(situation.copyable())));
 }

@@ -57,6 +57,7 @@ Time Source::advance(Time now, const Flow& flow, Actions& actions) {
     flow_ = flow;
     // Bytes in a socket's buffer are no progress. A destination that has prepared the VM has had all that was sent.
     tally_.set_sent_bytes((stage_ >= Stage::kGivingUp ? flow.sent : flow.arrived).count());
+    tally_.set_saved_bytes(flow.saved.count());
   }
   keep_time(now, actions);
   const Time next_step = take_step(now, actions);

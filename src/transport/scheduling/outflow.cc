@@ -3,6 +3,7 @@
 // was lost with its link counts as in flight until it has been sent again and has landed.
 #include "transport/scheduling/outflow.h"
 
+#include "hypervisor/peer_messages.h"
 #include "hypervisor/shape.h"
 
 namespace baton::transport {
@@ -76,6 +77,7 @@ bool Outflow::on_resumed(const peer::Resumed& resumed) {
 
 void Outflow::count_as_landed(const peer::Chunk& chunk) {
   arrived_ += Bytes{chunk.bytes()};
+  saved_ += Bytes{chunk.bytes() - wire_bytes(chunk)};
   in_flight_ -= Bytes{chunk.bytes()};
   if (chunk.has_device()) {
     streams_[chunk.device()].landed += chunk.bytes();
@@ -135,8 +137,9 @@ void Outflow::refresh() {
       return sendable(stream, for_devices(scope)) > 0 || wants_read(stream, for_devices(scope)) ||
              (stream.reading && *stream.reading <= scope && !read_is_overdue_);
     };
-    const bool memory = scope == Scope::kEverything && !memory_.round_left().none();
-    const bool devices = std::ranges::any_of(streams_, busy);
+    const auto of_a_device = [&](const peer::Chunk& chunk) { return chunk.has_device() && within(scope)(chunk); };
+    const bool memory = scope == Scope::kEverything && !memory_left().none();
+    const bool devices = std::ranges::any_of(streams_, busy) || (!ahead_.empty() && ahead_.holds(of_a_device));
     if (scope == Scope::kEverything) device_work_ = demand_.round > 0 && devices;
     work_[static_cast<size_t>(scope)] = demand_.round > 0 && (unconfirmed_.has_lost() || memory || devices);
   }
@@ -152,11 +155,23 @@ bool Outflow::wants_read(const Stream& stream, Scope scope) const {
   return scope == Scope::kEverything && stream.in_round;
 }
 
-uint64_t Outflow::sendable(const Stream& stream, Scope scope) const {
+uint64_t Outflow::sendable_end(const Stream& stream, Scope scope) const {
   // Initial state cannot be read while older state fills the window, so that is just as urgent.
   uint64_t end = scope == Scope::kEverything || stream.initial_pending ? stream.read : stream.initial_end;
   if (scope == Scope::kScouts) end = stream.scout ? stream.first_batch_end.value_or(end) : 0;
+  return end;
+}
+
+uint64_t Outflow::sendable(const Stream& stream, Scope scope) const {
+  const uint64_t end = sendable_end(stream, scope);
   return end - std::min(end, stream.sent);
+}
+
+CompressionQueue::Filter Outflow::within(Scope scope) const {
+  return [this, scope](const peer::Chunk& chunk) {
+    if (!chunk.has_device()) return scope == Scope::kEverything;
+    return chunk.offset() < sendable_end(streams_[chunk.device()], for_devices(scope));
+  };
 }
 
 void Outflow::watch_reads(Time now, Duration patience) {
@@ -184,14 +199,35 @@ bool Outflow::plan_read(Scope scope, vm::Read& read) {
   return true;
 }
 
-// Devices go in turn, and before what memory is left: theirs is the longer way, and the last of memory is the hottest.
-bool Outflow::next_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
-  if (unconfirmed_.has_lost()) {
-    chunk = unconfirmed_.take_lost();
-    sent_ += Bytes{chunk.bytes()};
-    refresh();
-    return true;
+void Outflow::compress_ahead(Time now, const VmName& vm, Scope scope, Bytes most, Compressor& compressor) {
+  if (!may_compress_ || round_ != 1 || demand_.to_the_end) return;
+  while (ahead_.wants_more(within(scope), compressor.depth())) {
+    peer::Chunk chunk;
+    if (!take_chunk(scope, std::min(most, kLargestCompressedChunk), chunk)) return;
+    const bool first_copy = !chunk.has_device() || chunk.offset() < streams_[chunk.device()].first_copy_end;
+    ahead_.push(now, vm, std::move(chunk), first_copy ? &compressor : nullptr);
   }
+}
+
+std::optional<CompressionQueue::Ready> Outflow::next_chunk(Scope scope, Bytes most, Time wait_if_after) {
+  std::optional<CompressionQueue::Ready> next;
+  if (unconfirmed_.has_lost()) {
+    next = CompressionQueue::Ready{.chunk = unconfirmed_.take_lost()};
+  } else {
+    if (ahead_.holds(within(scope))) {
+      next = ahead_.pop(within(scope), wait_if_after);
+    } else if (peer::Chunk chunk; take_chunk(scope, most, chunk)) {
+      next = CompressionQueue::Ready{.chunk = std::move(chunk)};
+    }
+    if (next) in_flight_ += Bytes{next->chunk.bytes()};
+  }
+  if (next) sent_ += Bytes{next->chunk.bytes()};
+  refresh();
+  return next;
+}
+
+// Devices go in turn, and before what memory is left: theirs is the longer way, and the last of memory is the hottest.
+bool Outflow::take_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
   for (size_t tried = 0; tried < streams_.size() && !chunk.has_device(); ++tried) {
     next_stream_ = (next_stream_ + 1) % streams_.size();
     Stream& stream = streams_[next_stream_];
@@ -211,29 +247,26 @@ bool Outflow::next_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
       ++memory_in_flight_;
     }
   }
-  sent_ += Bytes{chunk.bytes()};
-  in_flight_ += Bytes{chunk.bytes()};
   begun_ |= scope == Scope::kEverything;
-  refresh();
   return chunk.bytes() > 0;
 }
 
 Bytes Outflow::round_left() const {
-  return memory_.round_left() + unread_;
+  return memory_.round_left() + unread_ + ahead_.bytes();
 }
 
 bool Outflow::round_sent() const {
   const auto done = [&](const Stream& stream) {
     return demand_.to_the_end ? stream.ended && stream.sent == stream.read : stream.round_sent();
   };
-  return round_ > 0 && memory_.round_left().none() && std::ranges::all_of(streams_, done);
+  return round_ > 0 && memory_.round_left().none() && ahead_.empty() && std::ranges::all_of(streams_, done);
 }
 
 bool Outflow::first_copy_sent() const {
   const auto done = [](const Stream& stream) {
     return stream.round_sent() || stream.sent >= stream.first_copy_end.value_or(UINT64_MAX);
   };
-  return round_ > 1 || (round_ == 1 && memory_.round_left().none() && std::ranges::all_of(streams_, done));
+  return round_ > 1 || (round_ == 1 && memory_left().none() && std::ranges::all_of(streams_, done));
 }
 
 void Outflow::sample_writes(Time now, Duration every) {
@@ -256,11 +289,12 @@ void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
     dirtied_ = memory_.dirtied();
     dirtied_at_ = now;
   }
-  flow.memory_left = memory_.round_left() + dirtied_;
+  flow.memory_left = memory_left() + dirtied_;
   sample_writes(now, 2 * tick);
   flow.writes = writes_;
   flow.sent = sent_;
   flow.arrived = arrived_;
+  flow.saved = saved_;
   flow.memory_chunks = memory_chunks_;
 }
 

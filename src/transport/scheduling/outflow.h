@@ -7,6 +7,7 @@
 
 #include "hypervisor/hypervisor.h"
 #include "migration/flow.h"
+#include "transport/scheduling/compression_queue.h"
 #include "transport/scheduling/losing_ground.h"
 #include "transport/scheduling/unconfirmed_chunks.h"
 
@@ -46,13 +47,18 @@ class Outflow {
   void watch_reads(Time now, Duration patience);
   // Asks devices for whatever fits their windows. False if there is nothing to ask.
   bool plan_read(Scope scope, vm::Read& read);
-  // False if nothing is ready.
-  bool next_chunk(Scope scope, Bytes most, peer::Chunk& chunk);
+  // Until this is called, `compress_ahead` does nothing.
+  void allow_compression() { may_compress_ = true; }
+  // Takes chunks of the first copy before their turn, to be compressed. The size of a later copy would show
+  // how well the guest's newest writes compress, and an onlooker may have caused them.
+  void compress_ahead(Time now, const VmName& vm, Scope scope, Bytes most, Compressor& compressor);
+  // Nothing if none is ready. A chunk that was taken ahead after `wait_if_after` is not, until it has been compressed.
+  std::optional<CompressionQueue::Ready> next_chunk(Scope scope, Bytes most, Time wait_if_after = kNever);
 
   const migration::Demand& demand() const { return demand_; }
   // Until this is called, only the scouts of its devices are sent, whatever the scope.
   void release_devices();
-  Bytes memory_left() const { return memory_.round_left(); }
+  Bytes memory_left() const { return memory_.round_left() + ahead_.memory_bytes(); }
   // Whether any of its bulk state has gone, and roughly how much of the round has not.
   bool begun() const { return begun_; }
   Bytes round_left() const;
@@ -105,13 +111,19 @@ class Outflow {
   void refresh();
   void watch_for_flood();
   bool wants_read(const Stream& stream, Scope scope) const;
+  uint64_t sendable_end(const Stream& stream, Scope scope) const;
   uint64_t sendable(const Stream& stream, Scope scope) const;
+  CompressionQueue::Filter within(Scope scope) const;
+  bool take_chunk(Scope scope, Bytes most, peer::Chunk& chunk);
   bool round_sent() const;
   bool first_copy_sent() const;
   void sample_writes(Time now, Duration every);
 
   hypervisor::DirtyLog& memory_;
   std::vector<Stream> streams_;
+  // These count as sent for their streams, and as in flight for the next round of memory.
+  CompressionQueue ahead_;
+  bool may_compress_ = false;
   UnconfirmedChunks unconfirmed_;
   migration::Demand demand_;
   uint64_t round_ = 0;
@@ -130,6 +142,7 @@ class Outflow {
   Bytes longest_stream_left_;
   Bytes sent_;
   Bytes arrived_;
+  Bytes saved_;
   Bytes in_flight_;
   Bytes initial_sent_;
   // What that was when it last had no initial state to send.

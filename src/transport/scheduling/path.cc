@@ -65,6 +65,11 @@ std::optional<Path::Room> Path::room(Time now, bool paused) const {
   return Room{best_channel(now, paused).value_or(1), chunk};
 }
 
+Duration Path::time_in_hand() const {
+  const Duration in_flight = Rate::of(window(), planned_trip()).time_for(in_flight_);
+  return std::max(in_flight + short_queue() / 2 - planned_trip(), Duration::zero());
+}
+
 // Slow start would take several round trips over a pause's state. It is better gone through while the guest runs.
 Bytes Path::warm_up_for(Time now, Bytes pause) const {
   constexpr Bytes kFirstFlight = 14_KiB;

@@ -86,6 +86,8 @@ class Path {
   Bytes window() const;
   // A paused VM does not wait for the window.
   std::optional<Room> room(Time now, bool paused) const;
+  // For how long the link would stay busy without another chunk, and still have half of its short queue.
+  Duration time_in_hand() const;
   // The padding to send just before a pause of that size, if any.
   Bytes warm_up_for(Time now, Bytes pause) const;
   // A channel is opened with a little padding. State goes on it only once that has arrived.

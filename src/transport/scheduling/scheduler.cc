@@ -1,6 +1,7 @@
 // Each pump lists what the attempts ask for, chooses whom to serve, and fills their paths' windows.
 #include "transport/scheduling/scheduler.h"
 
+#include "hypervisor/peer_messages.h"
 #include "transport/scheduling/pause_turns.h"
 
 namespace baton::transport {
@@ -78,6 +79,10 @@ void Scheduler::add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& s
   auto entry = std::make_unique<Entry>(Entry{++serials_, vm, attempt, link, &route->second, due,
                                              Outflow{spec, tuning_.largest_device_window, hypervisor_.dirty_log(vm)}});
   insert(std::move(entry));
+}
+
+void Scheduler::allow_compression(const VmName& vm) {
+  if (Entry* entry = find(vm)) entry->outflow.allow_compression();
 }
 
 void Scheduler::set_due(const VmName& vm, Time due) {
@@ -736,21 +741,29 @@ void Scheduler::serve(Time now, const Claim& claim) {
   const bool measuring =
       claim.urgency == Urgency::kReserved && entry.outflow.demand().hold == Hold::kMeasure && !entry.route->kept_clear;
   const bool had_work = entry.outflow.has_work(Scope::kEverything);
+  // A paused VM's chunks wait for nothing, and may have to be repeated from its state.
+  Compressor* compressor = paused || entry.outflow.demand().to_the_end ? nullptr : peers_.compressor(entry.link);
   while (const std::optional<Path::Room> room =
              paused || now >= bulk_allowed_at() ? path.room(now, paused) : std::nullopt) {
-    peer::Frame frame;
-    peer::Chunk& chunk = *frame.mutable_chunk();
-    const bool padding = !entry.outflow.next_chunk(claim.scope, room->bytes, chunk);
+    if (compressor) entry.outflow.compress_ahead(now, entry.vm, claim.scope, room->bytes, *compressor);
+    auto next = entry.outflow.next_chunk(claim.scope, room->bytes, compressor ? now - path.time_in_hand() : kNever);
+    const bool padding = !next;
     // With a reservation, padding measures what the pause will get.
     if (padding && (!measuring || entry.outflow.has_work(claim.scope))) break;
+    peer::Frame frame;
+    peer::Chunk& chunk = *frame.mutable_chunk();
     if (padding) chunk.set_bytes(room->bytes.count());
+    if (!padding) chunk = std::move(next->chunk);
+    Compressed payload = next && compressor ? std::move(next->payload) : Compressed{};
+    chunk.set_compressed_bytes(static_cast<uint32_t>(payload.bytes.size()));
     if (!padding) entry.outflow.on_sent(room->channel, chunk);
     const bool may_repeat = entry.route->takes_repeats && entry.chunks_numbered < kMostNumberedChunks;
     if (entry.outflow.demand().to_the_end && may_repeat) chunk.set_number(++entry.chunks_numbered);
     frame.set_vm(entry.vm.value);
     frame.set_attempt(entry.attempt.value);
     send(entry, room->channel, std::move(frame),
-         {.entry = entry.serial, .padding = padding, .reserved = uses_reservation(entry), .sent_at = now});
+         {.entry = entry.serial, .padding = padding, .reserved = uses_reservation(entry), .sent_at = now},
+         std::move(payload));
   }
   if (had_work && !entry.outflow.has_work(Scope::kEverything)) stirred_.push_back(entry.vm);
 }
@@ -761,9 +774,9 @@ void Scheduler::pad(Time now, Entry& entry, Channel channel, Bytes bytes) {
   send(entry, channel, std::move(frame), {.padding = true, .reserved = true, .sent_at = now});
 }
 
-void Scheduler::send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk) {
+void Scheduler::send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk, Compressed payload) {
   const Time now = chunk.sent_at;
-  const Bytes bytes = chunk.bytes = Bytes{frame.chunk().bytes()};
+  const Bytes bytes = chunk.bytes = Bytes{wire_bytes(frame.chunk())};
   if (frame.chunk().number() != 0) chunk.repeat = frame;
   entry.route->path.on_sent(channel, std::move(chunk));
   const migration::Demand& demand = entry.outflow.demand();
@@ -771,7 +784,8 @@ void Scheduler::send(Entry& entry, Channel channel, peer::Frame frame, Path::Chu
   cap_.on_sent(now, bytes, paused && cap_.is_large(demand.pause_size));
   if (pace().known() && !paused)
     paced_until_ = std::max(paced_until_, now - entry.route->path.short_queue()) + pace().time_for(bytes);
-  peers_.send_chunk(entry.link, channel, std::move(frame));
+  if (payload.bytes.empty()) return peers_.send_chunk(entry.link, channel, std::move(frame));
+  peers_.send_compressed(entry.link, channel, std::move(frame), std::move(payload));
 }
 
 }  // namespace baton::transport

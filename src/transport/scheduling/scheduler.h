@@ -28,6 +28,8 @@ class Scheduler {
   void remove_link(LinkId link);
   // Attempts are served in the order in which they are `due`. Call at `precopying`.
   void add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& spec, LinkId link, Time due);
+  // Of the attempt that was just added.
+  void allow_compression(const VmName& vm);
   // For a new priority or deadline. It does nothing unless the VM is being sent.
   void set_due(const VmName& vm, Time due);
   void remove(const VmName& vm);
@@ -173,7 +175,7 @@ class Scheduler {
   void serve(Time now, const Claim& claim);
   Time bulk_allowed_at() const { return std::max(cap_.open_at(), pace().known() ? paced_until_ : Time{}); }
   void pad(Time now, Entry& entry, Channel channel, Bytes bytes);
-  void send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk);
+  void send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk, Compressed payload = {});
   Rate share() const { return {static_cast<double>(allowance_.share_bytes_per_s())}; }
   bool rack_is_the_limit() const { return share().known() && share() < meter_.best(); }
   // Another host of its rack holds a reservation.

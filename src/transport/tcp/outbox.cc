@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "transport/tcp/wire/frame.h"
 
 namespace baton::transport {
@@ -32,7 +33,14 @@ Outgoing Outgoing::of(const peer::Frame& frame, std::shared_ptr<hypervisor::Shar
     padding.mutable_chunk()->set_bytes(frame.chunk().bytes());
     return of(padding);
   }
-  Outgoing outgoing{.payload = {parts.begin(), parts.end()}, .state = std::move(state)};
+  Outgoing outgoing{.payload = {parts.begin(), parts.end()}, .owner = std::move(state)};
+  append_header(frame, outgoing.header);
+  return outgoing;
+}
+
+Outgoing Outgoing::of(const peer::Frame& frame, Compressed payload) {
+  BATON_CHECK(!payload.bytes.empty() && payload.bytes.size() == frame.chunk().compressed_bytes());
+  Outgoing outgoing{.payload = {payload.bytes}, .owner = std::move(payload.owner)};
   append_header(frame, outgoing.header);
   return outgoing;
 }
@@ -56,7 +64,7 @@ void Outbox::push(Outgoing frame) {
   Outgoing& last = queue_.back();
   last.header += frame.header;
   last.payload = std::move(frame.payload);
-  last.state = std::move(frame.state);
+  last.owner = std::move(frame.owner);
 }
 
 void Outbox::write_to(Stream& stream) {

@@ -9,6 +9,7 @@
 
 #include "base/units.h"
 #include "hypervisor/shared_state.h"
+#include "transport/compressor.h"
 #include "transport/tcp/wire/stream.h"
 
 namespace baton::transport {
@@ -19,14 +20,15 @@ struct Outgoing {
   // A chunk of this state. If there is none, or the chunk does not fit it, the frame goes as padding: the VM has
   // gone, but the peer still counts the link's chunks.
   static Outgoing of(const peer::Frame& frame, std::shared_ptr<hypervisor::SharedState> state);
+  static Outgoing of(const peer::Frame& frame, Compressed payload);
 
   // Flips a bit in what is sent, and not in the VM.
   void corrupt();
 
   std::string header;
   std::vector<std::span<const std::byte>> payload;
-  // Keeps the payload mapped.
-  std::shared_ptr<hypervisor::SharedState> state;
+  // Keeps the payload in memory.
+  std::shared_ptr<const void> owner;
   // A paused VM waits for it, so it is written at once, and not after the thread's other work.
   bool urgent = false;
 };

@@ -1,5 +1,5 @@
 baton_test(tcp_peers_test
-  SOURCES frame_test.cc landing_test.cc link_certificates_test.cc link_test.cc network_interface_test.cc
+  SOURCES compression_test.cc frame_test.cc landing_test.cc link_certificates_test.cc link_test.cc network_interface_test.cc
           refusal_test.cc rig.cc workers_test.cc
   USES baton_tcp_peers)
 

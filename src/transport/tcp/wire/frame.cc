@@ -6,7 +6,9 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/check.h"
+#include "hypervisor/peer_messages.h"
 #include "security/parse_cost.h"
+#include "transport/compressor.h"
 
 namespace baton::transport {
 namespace {
@@ -30,6 +32,12 @@ void cut_short(std::string& text) {
 
 void enforce_bounds(peer::Frame& frame) {
   if (frame.vm().size() > kLargestGreeting.count()) throw ConnectionError("garbled frame: it names no valid VM");
+  if (const peer::Chunk& chunk = frame.chunk(); chunk.compressed_bytes() != 0) {
+    if (chunk.compressed_bytes() >= chunk.bytes() || Bytes{chunk.bytes()} > kLargestCompressedChunk) {
+      throw ConnectionError(fmt::format("garbled frame: a chunk of {} bytes cannot be compressed to {}", chunk.bytes(),
+                                        chunk.compressed_bytes()));
+    }
+  }
   if (frame.abort().has_failure()) {
     v1::Failure& failure = *frame.mutable_abort()->mutable_failure();
     cut_short(*failure.mutable_detail());
@@ -57,7 +65,7 @@ void append_header(const peer::Frame& frame, std::string& out) {
   out.resize(start + 8 + header_size);
   auto* at = reinterpret_cast<unsigned char*>(out.data() + start);
   boost::endian::store_big_u32(at, static_cast<uint32_t>(header_size));
-  boost::endian::store_big_u32(at + 4, static_cast<uint32_t>(frame.chunk().bytes()));
+  boost::endian::store_big_u32(at + 4, static_cast<uint32_t>(wire_bytes(frame.chunk())));
   frame.SerializeWithCachedSizesToArray(at + 8);
 }
 
@@ -104,9 +112,9 @@ peer::Frame HeaderDecoder::parse() const {
   if (!frame.ParseFromString(header_)) throw ConnectionError("garbled frame: its header cannot be parsed");
   if (frame.kind_case() == peer::Frame::KIND_NOT_SET) throw ConnectionError("garbled frame: it is of no known kind");
   const uint32_t payload = boost::endian::load_big_u32(lengths_.data() + 4);
-  if (payload != frame.chunk().bytes()) {
+  if (payload != wire_bytes(frame.chunk())) {
     throw ConnectionError(fmt::format("garbled frame: its payload is {} bytes, but its header describes {}", payload,
-                                      frame.chunk().bytes()));
+                                      wire_bytes(frame.chunk())));
   }
   // This costs more than parsing does. Most frames are of kinds that nothing keeps.
   const bool fleeting = frame.has_chunk() || frame.has_received() || frame.has_loading();

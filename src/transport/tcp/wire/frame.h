@@ -25,7 +25,7 @@ inline constexpr Bytes kLargestHeader = 2_MiB;
 inline constexpr Bytes kLargestChunkHeader = 256_KiB;
 inline constexpr Bytes kLargestPayload = 16_MiB;
 
-// Appends everything but the payload, which is `frame.chunk().bytes()` long.
+// Appends everything but the payload, which is `wire_bytes(frame.chunk())` long.
 void append_header(const peer::Frame& frame, std::string& out);
 
 // Takes in one header after another, in pieces of any size. The caller deals with the payloads between them.
