@@ -1,6 +1,7 @@
 // A scheduler on a link of a fixed rate, with a compressor whose speed and yield each test sets.
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <set>
 
 #include "hypervisor/peer_messages.h"
@@ -200,7 +201,7 @@ TEST_F(Compressing, StateThatLooksRandomIsSeldomSampledAndNeverTakenEarly) {
   for (int steps = 0; steps < 1000; ++steps) step();
   EXPECT_EQ(guest.round_left() + flow().sent, kMemory);
   finish_round();
-  EXPECT_LT(tried, landed.size() / 8);
+  EXPECT_LT(tried, 2 * std::sqrt(landed.size()) + 2);
 }
 
 TEST_F(Compressing, StateThatOnlyLooksAsIfItWouldShrinkIsSeldomTried) {

@@ -16,9 +16,9 @@ def test_only_real_guests_without_devices_can_be_drained():
     assert drain.obstacle(plan_of("vms.0.devices=[]")) is None
 
 
-@pytest.mark.parametrize("text", ["2,1", "0,1,30", "a,b,c", "1,1,1,1"])
-def test_a_tuning_is_three_numbers(text):
-    with pytest.raises(CannotRun, match="three whole numbers"):
+@pytest.mark.parametrize("text", ["2,1", "0,1,30", "a,b,c", "1,1,1,1,1"])
+def test_a_tuning_is_three_or_four_numbers(text):
+    with pytest.raises(CannotRun, match="three or four whole numbers"):
         drain.tuning(text)
 
 

@@ -78,7 +78,8 @@ def chosen_contenders(arguments):
     contenders += [PlainTcp(algorithm, this_tree) for algorithm in PLAIN_TCP if algorithm in arguments.only]
     contenders += [Roofline(this_tree)] if "roofline" in arguments.only else []
     contenders += [Waves(this_tree)] if "waves" in arguments.only else []
-    contenders += [Virsh(tuning, this_tree) for tuning in cases.VIRSH_TUNINGS if "virsh" in arguments.only]
+    tunings = dict.fromkeys(tuning for of_case in cases.VIRSH_TUNINGS.values() for tuning in of_case)
+    contenders += [Virsh(tuning, this_tree) for tuning in tunings if "virsh" in arguments.only]
     return contenders + [Qemu(channels) for channels in cases.QEMU_CHANNELS if "qemu" in arguments.only]
 
 

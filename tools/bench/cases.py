@@ -15,8 +15,6 @@ from workload.schema import LEAST_TENANTS_KEPT
 from . import draws
 
 QEMU_CHANNELS = (4, 8, 16)
-# For `scripts/workload --virsh`: its shortest drain, and its shortest blackout (journal/against-virsh.md).
-VIRSH_TUNINGS = ("6,1,30", "1,1,30")
 DRAW_PREFIX = "random-"
 DRAW_OVER_FLOOR = 2
 _KILLED_AT_S = {"source": 5, "destination": 6, "planner": 7}
@@ -210,10 +208,21 @@ FAST_HOSTS = [
     _target("phases", {"guest_lost_ms.max": 300}),
 ]
 _REAL_GUESTS = _target("real-guests", _at_most(1.2, 40) | {"blackout_ms.p99": 100})
+_TYPICAL_GUESTS = _target("typical-guests", _at_most(0.62))
 _DEAD_HOSTS = _target("dead-hosts", {"restart_s.max": 20, "powered_off": 1}, at_least={"powered_off": 1})
-_NAMED = {case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS, _DEAD_HOSTS)}
+_NAMED = {
+    case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS, _TYPICAL_GUESTS, _DEAD_HOSTS)
+}
 WITHOUT_DEVICES = _REAL_GUESTS.varied("real-guests-no-devices", {"vms.0.devices": []})
-REAL_GUESTS = [_REAL_GUESTS, WITHOUT_DEVICES]
+_ONE_CORE = _TYPICAL_GUESTS.varied("typical-guests-1-core", {"hosts.old.cores": 1, "hosts.new.cores": 1}, at_most={})
+REAL_GUESTS = [_REAL_GUESTS, WITHOUT_DEVICES, _TYPICAL_GUESTS, _ONE_CORE]
+# For `scripts/workload --virsh`, by case (journal/against-virsh.md, journal/compression.md).
+VIRSH_TUNINGS = {
+    # Its shortest drain, and its shortest blackout.
+    WITHOUT_DEVICES.name: ("6,1,30", "1,1,30"),
+    _TYPICAL_GUESTS.name: ("3,4,300,1",),
+    _ONE_CORE.name: ("3,2,300,1", "3,1,300"),
+}
 PUBLIC = [_NAMED.get(name) or Case(name, name) for name in _public_drains()]
 
 _FEWER_MIGRATIONS = {count: with_migrations(count) for count in (20, 200)}

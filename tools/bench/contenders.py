@@ -11,7 +11,7 @@ from pathlib import Path
 from workload import REPOSITORY, plain_tcp
 from workload.machine import instruments
 
-from .cases import ONE_VM, ROLLOUTS, WITHOUT_DEVICES
+from .cases import ONE_VM, ROLLOUTS, VIRSH_TUNINGS
 
 WORK = REPOSITORY / "build" / "bench"
 THIS_TREE = "Baton"
@@ -155,7 +155,7 @@ class Virsh:
         return _output("virsh", "--version")
 
     def can_run(self, case):
-        return case is WITHOUT_DEVICES
+        return self._tuning in VIRSH_TUNINGS.get(case.name, ())
 
     def run(self, case, seed, overrides):
         subprocess.run([REPOSITORY / "scripts" / "install", "qemu", "libvirt"], check=True)

@@ -101,10 +101,12 @@ def _rollouts(results, _folder):
 
 
 def _real_guests(results, _folder):
-    yield "The guests were emulated. virsh is named by its migrations from each source, channels and downtime limit."
+    yield "The guests were emulated. virsh is named by its --virsh: workloads/README.md explains that."
     figures = ("drain_s", "drain_over_floor", "pause_ms.p99", "blackout_ms.p50", "blackout_ms.p99")
     yield _table(results, cases.REAL_GUESTS, figures)
-    yield "\n".join(_verdicts(results, cases.REAL_GUESTS[0]))
+    for case in filter(results.contenders, cases.REAL_GUESTS):
+        if case.at_most and case is not cases.WITHOUT_DEVICES:
+            yield "\n".join(_verdicts(results, case))
 
 
 def _one_vm(results, folder):

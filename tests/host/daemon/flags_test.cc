@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
+#include "base/cores.h"
 #include "tests/support/scratch.h"
 
 namespace baton::host {
@@ -78,6 +79,16 @@ TEST(HostFlags, TakeUnitsAndAConfigurationFile) {
   EXPECT_EQ(settings.agent.tuning.largest_chunk, 64_KiB);
   EXPECT_EQ(settings.agent.tuning.silence, 1500ms);
   EXPECT_THAT(settings.agent.spec.device_models(), ElementsAre("a1", "b2"));
+}
+
+TEST(HostFlags, KeepMigrationsToSomeCores) {
+  const Settings settings = parse("--insecure --migration-cores 8,0-2,4-4");
+  EXPECT_EQ(format_cores(settings.migration_cores.value()), "0-2,4,8");
+  EXPECT_EQ(settings.peers.compressors, 4);
+  for (const char* list : {"x", "3-1", "1,", "1,,2", "0-", "1.5", "0--1", "99999", "0-99999999999"})
+    expect_refusal(std::string("--insecure --migration-cores ") + list, "not a list of processors");
+  EXPECT_THAT([] { keep_migrations_to(parse_cores("0-1023")); },
+              ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("may use only processors")));
 }
 
 TEST(HostFlags, DescribeTheNetwork) {
