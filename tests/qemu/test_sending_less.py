@@ -34,7 +34,7 @@ def test_a_first_copy_is_compressed_and_arrives_whole(cluster):
 
 
 def test_memory_that_the_guest_has_freed_is_not_sent(cluster):
-    guest = Guest(cluster, "db", "--memory", "512MiB")
+    guest = Guest(cluster, "db", memory="512MiB")
     guest.stat()
     assert guest.succeeds(
         "mount -t ramfs junk /tmp && yes $(seq 1000) | dd of=/tmp/junk bs=1M count=300 iflag=fullblock"

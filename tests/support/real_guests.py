@@ -83,10 +83,10 @@ def give_test_points(cluster, *hosts):
 
 
 class Guest:
-    def __init__(self, cluster, name, *flags, settings=""):
+    def __init__(self, cluster, name, *flags, settings="", memory="128MiB"):
         self.cluster, self.name = cluster, name
         images = ("--kernel", "kernel", "--initrd", "initrd", "--append", f"{BOOT} {settings}")
-        cluster.run("vm", "create", name, "--on", "host-0", "--memory", "128MiB", *images, *flags)
+        cluster.run("vm", "create", name, "--on", "host-0", "--memory", memory, *images, *flags)
 
     @classmethod
     def existing(cls, cluster, name):

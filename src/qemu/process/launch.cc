@@ -13,7 +13,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "base/cores.h"
+#include "base/cpu/cores.h"
 #include "base/system_error.h"
 #include "hypervisor/ipc/channel.h"
 #include "hypervisor/ipc/spawn.h"

@@ -6,7 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
-#include "base/cores.h"
+#include "base/cpu/cores.h"
 #include "tests/support/scratch.h"
 
 namespace baton::host {

@@ -1,5 +1,5 @@
 // Lists of processors, and this process's affinity.
-#include "base/cores.h"
+#include "base/cpu/cores.h"
 
 #include <fmt/format.h>
 
