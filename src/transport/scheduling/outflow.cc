@@ -221,7 +221,8 @@ std::optional<CompressionQueue::Ready> Outflow::next_chunk(Scope scope, Bytes mo
     }
     if (next) in_flight_ += Bytes{next->chunk.bytes()};
   }
-  if (next) sent_ += Bytes{next->chunk.bytes()};
+  if (!next) return std::nullopt;
+  sent_ += Bytes{next->chunk.bytes()};
   refresh();
   return next;
 }
@@ -248,6 +249,8 @@ bool Outflow::take_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
     }
   }
   begun_ |= scope == Scope::kEverything;
+  // The log has put off all that was left of the round.
+  if (chunk.bytes() == 0) refresh();
   return chunk.bytes() > 0;
 }
 
