@@ -84,7 +84,7 @@ TEST(HostFlags, TakeUnitsAndAConfigurationFile) {
 TEST(HostFlags, KeepMigrationsToSomeCores) {
   const Settings settings = parse("--insecure --migration-cores 8,0-2,4-4");
   EXPECT_EQ(format_cores(settings.migration_cores.value()), "0-2,4,8");
-  EXPECT_EQ(settings.peers.compressors, 4);
+  EXPECT_EQ(settings.peers.compressors, 5);
   for (const char* list : {"x", "3-1", "1,", "1,,2", "0-", "1.5", "0--1", "99999", "0-99999999999"})
     expect_refusal(std::string("--insecure --migration-cores ") + list, "not a list of processors");
   EXPECT_THAT([] { keep_migrations_to(parse_cores("0-1023")); },
