@@ -27,8 +27,6 @@ _DISK_BYTES = 4 * MIB
 # What Linux and its initial RAM disk make nonzero; and what they and the firmware leave no program room in.
 _SYSTEM_MIB = 56
 _RESERVED_MIB = 80
-# From this size on, some memory lies above 4 GiB, and Linux sets 64 MiB aside for bounce buffers.
-_HIGH_MEMORY_FROM_MIB = 2816
 
 
 def check_machine(programs: Path) -> None:
@@ -67,17 +65,10 @@ def addresses(plan: Plan) -> dict[str, str]:
     return {vm.name: str(_NETWORK[number]) for number, vm in enumerate(plan.real_guests, start=2)}
 
 
-def _reserved_mib(memory_mib: int) -> int:
-    """Beyond the first half GiB, a 25th more goes to Linux's tables of pages and to what it keeps free."""
-    return _RESERVED_MIB + max(0, memory_mib - 512) // 25 + (96 if memory_mib >= _HIGH_MEMORY_FROM_MIB else 0)
-
-
 def command_line(vm: Vm, plan: Plan) -> str:
     """Its own program makes the writes that a simulated VM would, though evenly."""
     group, memory_mib = vm.group, vm.memory_bytes // MIB
-    fill_mib = max(
-        1, min(round(memory_mib * (1 - group.zero_fraction)) - _SYSTEM_MIB, memory_mib - _reserved_mib(memory_mib))
-    )
+    fill_mib = max(1, min(round(memory_mib * (1 - group.zero_fraction)) - _SYSTEM_MIB, memory_mib - _RESERVED_MIB))
     # A guest can tell whether a device answers as it did before only if that device's state never changes.
     steady = all(not (each.dirty_mib_s or each.shrink) for each in group.devices)
     settings = {
