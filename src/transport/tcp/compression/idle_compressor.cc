@@ -16,7 +16,7 @@ constexpr size_t kLeastGain = 16;
 // A backlog means that the link takes chunks faster than the idle processors compress them. The fastest level then
 // saves the most bytes in a second, and the best one saves the most from each chunk.
 int level_for(size_t jobs_waiting) {
-  constexpr size_t kOneBurst = 4;
+  constexpr size_t kOneBurst = 12;
   if (jobs_waiting <= 1) return Encoder::kBestLevel;
   return jobs_waiting <= kOneBurst ? Encoder::kUsualLevel : Encoder::kFastestLevel;
 }
@@ -57,10 +57,10 @@ IdleCompressor::~IdleCompressor() {
   ::sem_destroy(&jobs_offered_);
 }
 
-// A chunk for each thread and one to follow it, and those that the link takes in one window.
+// A chunk for each thread and one to follow it; and about three windows, for the spells in which no processor is idle.
 size_t IdleCompressor::depth() const {
-  constexpr size_t kInAWindow = 12;
-  return 2 * most_threads_ + kInAWindow;
+  constexpr size_t kInReserve = 40;
+  return 2 * most_threads_ + kInReserve;
 }
 
 std::unique_ptr<Compression> IdleCompressor::start(const VmName& vm, const peer::Chunk& chunk) {

@@ -49,7 +49,7 @@ class IdleCompressor final : public Compressor {
     Job job;
   };
   // Enough for three attempts on the largest host.
-  static constexpr size_t kSlots = 128;
+  static constexpr size_t kSlots = 216;
 
   void start_threads();
   void give_up(Slot& slot);

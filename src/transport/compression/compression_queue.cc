@@ -1,5 +1,5 @@
 // Keeps the queue, and tries ever fewer chunks while trying gains nothing.
-#include "transport/scheduling/compression_queue.h"
+#include "transport/compression/compression_queue.h"
 
 #include <algorithm>
 
