@@ -104,6 +104,10 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
   for (int boot_index = 0; const Disks::Disk& disk : attachments.disks) add_disk(command, disk, ++boot_index);
   command.add("-device", "virtio-rng-pci");
   if (!settings.vfio().empty()) add_vfio_devices(command, *attachments.vfio, spec.memory_bytes());
+  // The guest reports the memory that it frees, which then takes no room and is not sent. QEMU does not count that as a
+  // write, so two copies may differ there. Memory that is pinned for a device cannot be given back.
+  if (settings.hardware_version() > 0 && !settings.compare_memory() && settings.vfio().empty())
+    command.add("-device", "virtio-balloon-pci,free-page-reporting=on");
   add_signs_of_failure(command, settings);
   if (incoming) command.add("-incoming", "defer");
   return command;
