@@ -17,7 +17,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [refusals-that-name-their-cause](refusals-that-name-their-cause.md): agents that were turned away in silence, and lists and labels as people save them
 - [which-storage](which-storage.md): an id for each storage, and when a host may change it
 - [trusting-a-mount](trusting-a-mount.md): which mounts are refused, which are made safe, and a dead host's locks
-- [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, and one timing for each host
+- [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, one timing for each host, 27 requests a move, and one call at a time
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
 - [marking-before-confirming](marking-before-confirming.md): why a simulated guest's write waits for the shared storage
 - [false-fences](false-fences.md): how a real guest with no agent learns that it has been replaced
@@ -40,6 +40,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
 - [taking-turns](taking-turns.md): hosts signalled through a bottleneck's queue, before controllers granted reservations
 - [starving-an-easy-vm](starving-an-easy-vm.md): who goes first after a long wait, and what tenants and caps did to small VMs
+- [leaving-a-destination](leaving-a-destination.md): when a migration starts again on another host
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
 - [placement-by-resources](placement-by-resources.md) and [packing-devices](packing-devices.md): finding room in a full fleet, and making it
 - [avoiding-hosts](avoiding-hosts.md): what one VM learns of a host serves the others
@@ -93,6 +94,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [bugs](bugs.md): each one, and what found it; and [suspicions](suspicions.md)
 - [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md), [promise-checks](promise-checks.md)
 - [emulating-a-network](emulating-a-network.md): delay, loss and tenants without netem, checked with plain TCP
+- [vfio-devices](vfio-devices.md): starting guests with real devices, and giving each device to one guest
 - [the-lab](the-lab.md): KVM, NFS and real reboots with no hardware, and what Debian 13 took
 - [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped
 - [drain-is-slower-than-0.3.0](drain-is-slower-than-0.3.0.md): 8% on the main figure, untraced

@@ -11,8 +11,8 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A copy whose claim is refused runs on | Fixed | [It is paused](bugs/refused-copy-runs-on.md), and a real guest [needs no agent for that](false-fences.md) |
 | A rollback revives a corrected adoption | Impossible | The correction is a change since the backup. Claims prevent the double run |
 | An unseen rollback starts an old journal | Fixed by a refusal | [Marks](marking-before-confirming.md) |
-| A second unseen rollback brings back a journal that is long enough | Open; no fix built | [A mark holds only a length](marking-before-confirming.md#what-is-left) |
-| A restart after a fence takes a copied storage for the original | Open; no fix built | [A copy has the same id](which-storage.md#what-an-id-cannot-tell) |
+| A second unseen rollback brings back a journal that is long enough | Fixed | [Each start begins a branch](marking-before-confirming.md#a-second-rollback) |
+| A restart after a fence takes a copied storage for the original | Fixed, if a host that has the original is up as the agent starts | [Another host looks for its run](which-storage.md#what-an-id-cannot-tell) |
 | A used-up quota gives a guest I/O errors | Open; no fix built | [QEMU knows only `ENOSPC`](bugs/used-up-quota-fails-writes.md) |
 | With repeated epochs, a hidden paused copy resumes | Fixed; older processes are [refused](retiring-old-programs.md) | [First tokens](bugs/hidden-paused-copy-resumes.md) |
 | Zeros pass for the torn end of a lone member's log | Fixed | [Within the log](bugs/store-of-one-cuts-its-log.md), and [at its end](bugs/zeros-end-a-lone-members-log.md) |
@@ -77,7 +77,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A restore loses an outcome or a cancel, or gives a name twice | Impossible | They are changes since the backup |
 | `vm recover` boots a guest that was stopped while its host was away | Open; no fix built | [Only the owner writes that stop down](bugs/recover-reads-only-the-newest-claim.md) |
 | A failure's reason is an earlier destination's; a pause has no figure | The text now says so; the rest is open, with no test | [Failures](bugs/failure-is-an-earlier-destinations.md) |
-| Equal destinations are taken for slow | Open; no fix tried | [Redirections](bugs/equal-destinations-are-taken-for-slow.md) |
+| Equal destinations are taken for slow | Fixed: sources report where each path queues | [Redirections](bugs/equal-destinations-are-taken-for-slow.md) |
 | A fault uses a throttle up, and the guest is blamed | Mostly fixed. A late fault still fails that one migration, and a drain tries again | [throttle-evidence](throttle-evidence.md) |
 | A cap is taken for a distant link's rate; a rejected stream for a lost peer; a hung QEMU for device 0 | Fixed | [Caps](bugs/cap-is-taken-for-a-distant-links-rate.md), [streams](bugs/rejected-stream-counts-as-a-lost-peer.md), [QEMU](bugs/hung-qemu-is-called-device-0.md) |
 | A drain's time left is off behind a narrow uplink | One cause fixed, and one open | [The attempts](bugs/time-left-holds-only-on-some-seeds.md) |

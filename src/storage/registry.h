@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/lifetime.h"
 #include "baton/claims.pb.h"
+#include "storage/call_queue.h"
 #include "storage/former_name.h"
 #include "storage/mount.h"
 #include "storage/pause_timer.h"
@@ -45,6 +46,8 @@ class Registry {
   Time advance(Time now);
   bool has_begun() const { return run_.run() != 0; }
   bool registered() const { return registered_; }
+  // The number of the file that first listed this run, or 0.
+  uint64_t registration() const { return registered_ ? run_.registration() : 0; }
   // An adopted process has ended that a claim may name by an earlier run's token.
   void drop_adopted(const VmName& vm);
   // The controllers take this machine to have had that name before.
@@ -69,6 +72,7 @@ class Registry {
   Storage& storage() const { return storage_; }
   Mount& mount() { return mount_; }
   PauseTimer& pause_timer() { return pause_timer_; }
+  CallQueue& call_queue() { return call_queue_; }
   Listener& listener() const { return listener_; }
   const HostName& host() const { return host_; }
 
@@ -101,6 +105,7 @@ class Registry {
   uint64_t last_token_;
   Mount mount_;
   PauseTimer pause_timer_;
+  CallQueue call_queue_;
   claims::Runs::Run run_;
   std::set<std::string> dropped_;
   // Earlier runs of this host.

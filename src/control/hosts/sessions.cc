@@ -96,6 +96,8 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   from->heard = context_.now();
   if (!from->host) return on_message_before_welcome(*from, message);
   if (message.has_heartbeat()) {
+    if (const uint64_t sent_at = message.heartbeat().sent_at_us())
+      from->clock_offset_us = sent_at - to_us(context_.now().time_since_epoch());
     follow_levels(*from, message.heartbeat());
     return listener_.on_heartbeat(*from->host, message.heartbeat());
   }
@@ -107,12 +109,13 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   if (message.has_fence_question()) return answer_fence_question(*from, message.fence_question());
   if (message.has_beats()) return listener_.on_beats(*from->host, message.beats());
   if (message.has_storage_probed()) return listener_.on_storage_probed(*from->host, message.storage_probed());
-  if (message.has_storage_found()) return on_storage_found(*from, message.storage_found());
+  if (message.has_storage_found()) return on_storage_found(*from, message.storage_found(), message.registration());
   relay_write(*from, message);
 }
 
-void Sessions::on_storage_found(Session& session, const v1::HostStorage& found) {
+void Sessions::on_storage_found(Session& session, const v1::HostStorage& found, uint64_t registration) {
   if (session.writes_in_flight >= most_writes(*session.host)) return;
+  if (listener_.checks_storage(*session.host, found, registration)) return;
   record_storage(*session.host, found, context_, [reply = relay_to(session)] { reply(std::nullopt); });
 }
 
@@ -671,6 +674,8 @@ void Sessions::send_heartbeat(Session& session) {
   cluster::ControllerMessage message;
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_cordon(session.cordon);
+  if (session.clock_offset_us)
+    heartbeat.set_echo_us(to_us(context_.now().time_since_epoch()) + *session.clock_offset_us);
   *heartbeat.mutable_storage() = session.host->record.storage();
   session.storage = heartbeat.storage().id();
   *heartbeat.mutable_time() = context_.clock.now();

@@ -264,8 +264,8 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
     open ? source_->on_record(record().attempt(), view_.pause_held(), actions)
          : source_->on_record_closed(now, actions);
     const bool storage_works = !claim_.is_checking() || claim_.has_heard_lately(now);
-    source_->on_claim(source_->wants_claim() && claim_.shares_with(successor()) && storage_works,
-                      claim_.obstacle().why());
+    const bool is_shared = source_->wants_claim() && claim_.shares_with(successor()) && storage_works;
+    source_->on_claim(is_shared ? std::optional{claim_.number()} : std::nullopt, claim_.obstacle().why());
     due = source_->advance(now, flow, actions);
     if (source_->granted() && !open && owns()) source_->on_refused(now);
     const bool is_stuck = unresponsive_ && source_->awaits_last_answer();
@@ -320,6 +320,13 @@ Time Custody::request(Time now, const Wish& wish, Actions& actions) {
   return request_again_at_;
 }
 
+const cluster::VmRecord* Custody::record_for_journal() const {
+  if (!owns() || !claim_.holds()) return nullptr;
+  // A write is marked under the record's branch, which the report of the start has yet to raise.
+  const bool awaits_branch = record().running_run() == 0 && record().journal_branch() < claim_.journal_branch();
+  return awaits_branch ? nullptr : &record();
+}
+
 cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   Change change;
   change.set_kind(kind);
@@ -332,6 +339,7 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
     change.set_epoch(standing_.epoch());
     change.set_started_from(standing_.from());
   }
+  if (kind == Change::STARTED && record().running_run() == 0) change.set_journal_branch(claim_.journal_branch());
   if (kind == Change::CLAIM) journal_.on_claim(change);
   if (kind == Change::CLAIM && destination_) {
     change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));

@@ -57,6 +57,7 @@ Time Source::advance(Time now, const Flow& flow, Actions& actions) {
     flow_ = flow;
     // Bytes in a socket's buffer are no progress. A destination that has prepared the VM has had all that was sent.
     tally_.set_sent_bytes((stage_ >= Stage::kGivingUp ? flow.sent : flow.arrived).count());
+    tally_.set_saved_bytes(flow.saved.count());
   }
   keep_time(now, actions);
   const Time next_step = take_step(now, actions);
@@ -238,6 +239,7 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
     peer::TurnRequest& request = *actions.to_peer(attempt_).mutable_turn_request();
     request.set_number(turn_->number);
     request.set_needs_quiet(flow_.lossy || grant_needs_quiet(situation));
+    request.set_shared_claim(claimed_.value_or(0));
     request.set_transfer_us(to_us(transfer));
     request.set_budget_us(to_us(limits_.pause_budget + host_.tick));
     return kNever;

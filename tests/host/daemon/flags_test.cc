@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
+#include "base/cpu/cores.h"
 #include "tests/support/scratch.h"
 
 namespace baton::host {
@@ -34,6 +35,25 @@ TEST(HostFlags, DescribeTheHost) {
   EXPECT_EQ(settings.agent.spec.labels().at("pool"), "x=y");
   EXPECT_THAT(settings.agent.controllers, ElementsAre("x:1", "y:2"));
   EXPECT_THAT(settings.peers.versions, ElementsAre(1));
+}
+
+TEST(HostFlags, NameVfioDevicesByModel) {
+  const std::string qemu = "--insecure --qemu auto ";
+  const auto models = parse(qemu + "--vfio-tag gpu=v2 --vfio gpu=3B:00.0,gpu=0000:5e:00.0 --mdev v=0000:af:00.0/t-1/4")
+                          .real_guests.vfio.settings.models();
+  EXPECT_THAT(models.at("gpu").addresses, ElementsAre("0000:3b:00.0", "0000:5e:00.0"));
+  EXPECT_EQ(models.at("gpu").tag, "v2");
+  EXPECT_EQ(models.at("v").mediated.at(0).count, 4);
+  expect_refusal("--insecure --vfio gpu=3b:00.0", "requires --qemu");
+  for (const char* item : {"gpu", "3b:00.0", "=3b:00.0", "gpu=3b:00", "gpu=../3b:00.0", "gpu=3b:00.0,5e:00.0"})
+    expect_refusal(qemu + "--vfio " + item, "is not a model and a PCI address");
+  for (const char* item : {"v=card/type", "v=../type/1", "v=card//1", "v=card/type/-1", "v=card/type/1/2"})
+    expect_refusal(qemu + "--mdev " + item, "is not a model, a parent, a type and a count");
+  expect_refusal(qemu + "--mdev v=card/type/0", "a count from 1 to 256");
+  expect_refusal(qemu + "--mdev v=card/type/1,w=card/type/2", "that model v has");
+  expect_refusal(qemu + "--vfio a=3b:00.0,b=0000:3B:00.0", "that model a has");
+  expect_refusal(qemu + "--vfio a=3b:00.0 --vfio-tag b=v1", "a model that has no devices");
+  expect_refusal(qemu + "--vfio a=3b:00.0 --vfio-tag a=v1,a=v2", "a second tag");
 }
 
 TEST(HostFlags, ReadListsAsPeopleWriteThem) {
@@ -78,6 +98,16 @@ TEST(HostFlags, TakeUnitsAndAConfigurationFile) {
   EXPECT_EQ(settings.agent.tuning.largest_chunk, 64_KiB);
   EXPECT_EQ(settings.agent.tuning.silence, 1500ms);
   EXPECT_THAT(settings.agent.spec.device_models(), ElementsAre("a1", "b2"));
+}
+
+TEST(HostFlags, KeepMigrationsToSomeCores) {
+  const Settings settings = parse("--insecure --migration-cores 8,0-2,4-4");
+  EXPECT_EQ(format_cores(settings.migration_cores.value()), "0-2,4,8");
+  EXPECT_EQ(settings.peers.compressors, 5);
+  for (const char* list : {"x", "3-1", "1,", "1,,2", "0-", "1.5", "0--1", "99999", "0-99999999999"})
+    expect_refusal(std::string("--insecure --migration-cores ") + list, "not a list of processors");
+  EXPECT_THAT([] { keep_migrations_to(parse_cores("0-1023")); },
+              ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("may use only processors")));
 }
 
 TEST(HostFlags, DescribeTheNetwork) {

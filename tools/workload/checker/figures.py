@@ -35,6 +35,7 @@ def compute(timeline):
         "powered_off": fencing.powered_off(timeline),
         **rollouts.figures(timeline),
         "blackout_ms": _spread(real_guests.blackouts_ms(timeline)),
+        "work_lost_percent": _spread(real_guests.work_lost_percent(timeline.events["worked"])),
         "pause_ms": _spread(pause.ms for pause in pauses),
         "pause_without_fault_ms": _spread(pause.ms for pause in pauses if not pause.own_faults),
         # On one clock, and so the figure to trust across machines. It includes the trip of the destination's reply.
@@ -53,6 +54,7 @@ def compute(timeline):
         "unexplained_errors": list(complaints.unexplained_errors(timeline)),
         "sound_hosts_called_unreachable": complaints.sound_hosts_called_unreachable(timeline),
         **_cost(timeline, completed),
+        "storage_requests": next((event["requests"] for event in timeline.events["storage"]), None),
         "peak_rss_mib": {"agent": _peak_rss(timeline, "host"), "controller": _peak_rss(timeline, "controller")},
         "control_plane": control_plane.compute(timeline),
     }
