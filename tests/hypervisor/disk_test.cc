@@ -22,10 +22,6 @@ pid_t only_child() {
   return child;
 }
 
-bool overwrite(Disk& disk, const std::filesystem::path& file, std::string_view bytes) {
-  return disk.open(file, O_WRONLY | O_CREAT | O_TRUNC) && disk.write(0, bytes);
-}
-
 class DataDisk : public ::testing::Test {
  protected:
   // An earlier test's process is reaped in the background, and until then would be taken for this one's.
@@ -35,7 +31,7 @@ class DataDisk : public ::testing::Test {
     }
   }
   bool put(Disk& user, const std::string& bytes) const {
-    return user.with_lock(file, [&] { return overwrite(user, file, bytes); });
+    return user.with_lock(file, [&] { return user.overwrite(file, bytes); });
   }
   void kill_its_process() const {
     const pid_t process = only_child();
@@ -58,7 +54,7 @@ TEST_F(DataDisk, ANewerWriteWaitsForAnOlderOneThatIsLate) {
       return put(successor, "newer");
     });
     EXPECT_EQ(newer.wait_for(300ms), std::future_status::timeout);
-    return overwrite(disk, file, "an older one");
+    return disk.overwrite(file, "an older one");
   }));
   EXPECT_TRUE(newer.get());
   EXPECT_EQ(disk.read_small_file(file), "newer");
@@ -70,7 +66,7 @@ TEST_F(DataDisk, AReplacementWaitsForAnOlderWriteToo) {
     ASSERT_TRUE(disk.with_lock(file, [&] {
       newer = std::async(std::launch::async, [&] { return Disk().replace(file, "newer", how); });
       EXPECT_EQ(newer.wait_for(100ms), std::future_status::timeout);
-      return overwrite(disk, file, "an older one");
+      return disk.overwrite(file, "an older one");
     }));
     EXPECT_TRUE(newer.get());
     EXPECT_EQ(disk.read_small_file(file), "newer");
@@ -95,7 +91,7 @@ TEST_F(DataDisk, AJobThatLosesItsLockChangesNothingMore) {
   ASSERT_TRUE(put(disk, "first"));
   EXPECT_FALSE(disk.with_lock(file, [&] {
     kill_its_process();
-    return disk.sync_data() || overwrite(disk, file, "unlocked");
+    return disk.sync() || disk.overwrite(file, "unlocked");
   }));
   EXPECT_EQ(Disk().read_small_file(file), "first");
   EXPECT_TRUE(put(disk, "second"));

@@ -74,6 +74,10 @@ bool Disk::replace(const fs::path& file, std::string_view bytes, Replacement how
                      (locks_of(file) + '\0' + file.native() + '\0').append(bytes));
 }
 
+bool Disk::overwrite(const fs::path& path, std::string_view bytes) {
+  return open(path, O_WRONLY | O_CREAT) && write(0, bytes) && call({DiskCall::kTruncate, bytes.size()});
+}
+
 bool Disk::rename(const fs::path& from, const fs::path& to) {
   return call({DiskCall::kRename}, from.native() + '\0' + to.native());
 }

@@ -39,14 +39,17 @@ class Disk {
   // It takes that lock by itself, and is all one call.
   bool replace(const std::filesystem::path& file, std::string_view bytes, Replacement how);
 
-  // Closes the file that was open. The next four methods use this one.
+  // Closes the file that was open. The next five methods use this one.
   bool open(const std::filesystem::path& path, int flags);
   // Less than `size`, if the file ends or cannot be read.
   std::string read(uint64_t offset, size_t size);
   bool write(uint64_t offset, std::string_view bytes) { return call({DiskCall::kWrite, offset}, bytes); }
   bool sync_data() { return call({DiskCall::kSyncData}); }
+  bool sync() { return call({DiskCall::kSync}); }
   void drop_cache() { call({DiskCall::kDropCache}); }
 
+  // Opens the file, and makes these its contents. It keeps its blocks.
+  bool overwrite(const std::filesystem::path& path, std::string_view bytes);
   bool rename(const std::filesystem::path& from, const std::filesystem::path& to);
   bool remove(const std::filesystem::path& path) { return call({DiskCall::kRemove}, path.native()); }
   bool make_private_folder(const std::filesystem::path& path) { return call({DiskCall::kMakeFolder}, path.native()); }

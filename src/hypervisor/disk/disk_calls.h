@@ -19,7 +19,6 @@ struct DiskCall {
     kOpen,
     kRead,
     kWrite,
-    // Only an agent of 0.3.0 asks for this, for kSync, or for a rename with flags.
     kTruncate,
     kSyncData,
     kSync,

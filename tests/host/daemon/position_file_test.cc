@@ -1,7 +1,6 @@
 // What a host reads back of the store's position.
 #include "host/daemon/position_file.h"
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -98,7 +97,7 @@ TEST(PositionFile, ConfirmsNoSyncWhileAnEarlierAgentsWriteMayStillLand) {
     file.keep(position);
     file.sync([&] { promise.set_value(); });
     EXPECT_EQ(synced.wait_for(300ms), std::future_status::timeout);
-    return straggler.open(path, O_WRONLY | O_CREAT | O_TRUNC);
+    return straggler.overwrite(path, "");
   }));
   ASSERT_EQ(synced.wait_for(30s), std::future_status::ready);
   EXPECT_NE(straggler.read_small_file(path), "");
