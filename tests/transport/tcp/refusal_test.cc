@@ -176,6 +176,16 @@ TEST_F(Strangers, AreDroppedIfTheyAreSlowToSayHello) {
   EXPECT_THAT(b.refusals, ::testing::Each(HasSubstr("no Hello came")));
 }
 
+// A source ends its attempts on a refusal, but resumes them after a connection that has only closed.
+TEST_F(Strangers, ThatAreOnlySlowAreNotToldThatTheyAreRefused) {
+  TcpOptions options = options_for("b");
+  options.hello_timeout = 500ms;
+  RogueConnection& slow = add_rogue(add_host(options), certify(Role::kHost, "a"));
+  slow.send(lengths(100, 0) + "a start");
+  run_until([&] { return !slow.ended.empty(); });
+  EXPECT_THAT(slow.frames, IsEmpty());
+}
+
 TEST_F(Strangers, CannotKeepARealPeerOutByCrowdingTheDoor) {
   TcpOptions options = options_for("b");
   options.most_strangers = 10;
