@@ -8,8 +8,8 @@ baton_test(store_test CORES 4 SLOW
   SOURCES accepted_loss_test.cc comparison_test.cc damage_test.cc disk_test.cc etcd_store_test.cc footprint_test.cc
           founding_model_test.cc late_restore_test.cc lost_events_test.cc member_faults_test.cc member_rules_test.cc
           member_security_test.cc power_loss_test.cc quota_test.cc replay_test.cc shared_etcd_test.cc
-          old_values_test.cc rename_guard_test.cc slow_handshake_test.cc stuck_joiner_test.cc
-  USES store_test_support baton_cli OpenSSL::SSL)
+          listing_test.cc old_values_test.cc rename_guard_test.cc slow_handshake_test.cc stuck_joiner_test.cc
+  USES store_test_support baton_cli baton_store_slices OpenSSL::SSL)
 
 add_executable(store_bench bench.cc)
 target_link_libraries(store_bench PRIVATE store_test_support fmt::fmt)

@@ -27,6 +27,8 @@ class EtcdProxy : etcdserverpb::KV::Service, etcdserverpb::Maintenance::Service,
   std::atomic<bool> denies_status = false;
   // It passes for another member than the leader, and each range that it reads lacks its first key.
   std::atomic<bool> follows_with_a_bad_copy = false;
+  // In etcd's index, to answer Range calls.
+  std::atomic<int64_t> keys_walked = 0;
 
  private:
   using Context = grpc::ServerContext;
@@ -36,6 +38,7 @@ class EtcdProxy : etcdserverpb::KV::Service, etcdserverpb::Maintenance::Service,
   grpc::Status Range(Context* context, const etcdserverpb::RangeRequest* request,
                      etcdserverpb::RangeResponse* response) override {
     grpc::Status status = etcdserverpb::KV::Stub{etcd_}.Range(onward(context).get(), *request, response);
+    keys_walked += response->count();
     if (follows_with_a_bad_copy && !response->kvs().empty()) response->mutable_kvs()->DeleteSubrange(0, 1);
     return status;
   }

@@ -148,6 +148,7 @@ void Index::set(const std::string& group, const std::string& name, bool member) 
 }
 
 void Fleet::on_put(const store::Entry& entry) {
+  key_sample_.on_key(entry.key, true);
   const Revision* created = find(unwatched_, entry.key);
   if (created && *created <= entry.revision) unwatched_.erase(entry.key);
   put(entry);
@@ -159,6 +160,7 @@ void Fleet::put(const store::Entry& entry) {
 }
 
 void Fleet::on_erase(const std::string& key, Revision revision) {
+  key_sample_.on_key(key, false);
   if (revision > caught_up_) erased_[key] = std::max(erased_[key], revision);
   apply(key, nullptr, revision);
 }

@@ -15,6 +15,7 @@
 #include "baton/control.pb.h"
 #include "control/state/resources.h"
 #include "control/state/rollouts.h"
+#include "store/slices.h"
 #include "store/store.h"
 
 namespace baton::control {
@@ -244,6 +245,7 @@ class Fleet : public store::Store::Follower {
 
   bool ready() const { return ready_; }
   Revision caught_up() const { return caught_up_; }
+  const store::KeySample& key_sample() const { return key_sample_; }
   // The newest change that a client or a host could have been shown.
   Revision shown() const { return shown_; }
   // For a new moment: the newest revision here, and then the low bits of `counter` to tell apart those that share it.
@@ -402,6 +404,7 @@ class Fleet : public store::Store::Follower {
   // Keys that only an outcome has brought. One that the watch passes without delivering was erased while the watch
   // was down, and nothing else will ever say so.
   std::map<std::string, Revision> unwatched_;
+  store::KeySample key_sample_;
 
   std::map<std::string, Host> hosts_;
   std::map<std::string, Vm> vms_;
