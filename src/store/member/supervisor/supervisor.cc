@@ -45,6 +45,8 @@ constexpr Duration kLookForHangEvery = 2s;
 constexpr int kLooksAtHang = 2;
 // A joiner's etcd puts two questions to a member that has hung, and waits 10 s for each answer.
 constexpr Duration kPatienceWithSilence = 10s;
+// For copying and loading a database. That took about a third as long in a busy store of 1.6 GB.
+constexpr Rate kSlowestStart = Rate::of(16_MiB, 1s);
 
 Time now() {
   return std::chrono::steady_clock::now();
@@ -344,6 +346,7 @@ void Supervisor::found(const Survey& survey) {
   disk_.revive(report_->founding_term());
   // Once etcd has logged an entry of the new founding, the witness could not bear this copy out again.
   disk_.mark_compared();
+  database_size_ = exists(disk_.live_database()) ? Bytes{file_size(disk_.live_database())} : Bytes{};
   start_etcd({});
 }
 
@@ -380,6 +383,7 @@ void Supervisor::join(const Address& through, const Report& its_report) {
   asking_to_join_ = false;
   disk_.complete_at(committed);
   disk_.expect_copy(report_->log_end());
+  database_size_ = Bytes{its_report.database_bytes()};
   start_etcd(others);
 }
 
@@ -431,7 +435,8 @@ void Supervisor::watch_etcd() {
   reports_.publish(report_);
   // While the quorum needs the identity that it has kept, it could not join anew, however long its copy takes.
   if (resumed_ && report_->state() != Report::SERVING && !may_give_up_identity(reports_.survey())) started_at_ = now();
-  const Duration patience = start_patience_ + (joins_beside_silence_ ? kPatienceWithSilence : 0s);
+  const Duration patience =
+      start_patience_ + kSlowestStart.time_for(database_size_) + (joins_beside_silence_ ? kPatienceWithSilence : 0s);
   if (report_->state() != Report::SERVING && now() > started_at_ + patience) {
     start_patience_ *= 2;
     throw std::runtime_error("etcd has started, but does not serve");
@@ -460,6 +465,7 @@ void Supervisor::watch_etcd() {
 // etcd answers only once it has caught up.
 void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   report_->set_database_bytes(status.dbsize());
+  database_size_ = Bytes{report_->database_bytes()};
   report_->set_applied_index(status.raftappliedindex());
   committed_ = status.raftindex();
   const bool was_serving = settled_ && open_to_clients_;

@@ -95,6 +95,8 @@ class Supervisor {
   // How long etcd has to start serving. It doubles each time that it runs out, so that a database of any size loads in
   // the end.
   Duration start_patience_ = 20s;
+  // As far as is known. A large one earns more time.
+  Bytes database_size_;
   bool asking_to_join_ = false;
   bool none_serves_ = false;
   // Some member did not answer as this one began to join.

@@ -1,6 +1,7 @@
 // When each kind of upkeep is due.
 #include "store/member/supervisor/upkeep.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "store/quota.h"
@@ -11,6 +12,9 @@ namespace {
 // More often than any member compacts, so that the database can still be read at the revision of the last count.
 constexpr Duration kCountKeysEvery = 10s;
 constexpr int kLeastCountsInHistory = 3;
+// A listing that a compaction overtakes begins again, perhaps for ever. So a large store keeps its history for longer.
+constexpr int64_t kKeysListedInHistory = 500'000;
+constexpr int64_t kMostHistories = 5;
 constexpr Duration kLookForChecksumsKeyEvery = 1s;
 // Compaction frees pages only every 30 s, so there is no point in looking much more often.
 constexpr Duration kReclaimEvery = 10s;
@@ -40,9 +44,10 @@ void Upkeep::on_status(const etcdserverpb::StatusResponse& status, bool may_writ
 
 // The count is kept on disk, since etcd dies when it reads a key that its file has lost.
 void Upkeep::count_and_compact(bool may_write) {
-  const int64_t counted = etcd_.note_key_count(disk_);
-  if (!may_write || !is_due(compact_at_, settings_.history)) return;
-  if (const int64_t revision = std::exchange(compact_to_, counted)) etcd_.compact(revision);
+  const store::KeyCount counted = etcd_.note_key_count(disk_);
+  const int64_t histories = std::clamp<int64_t>(counted.keys / kKeysListedInHistory, 1, kMostHistories);
+  if (!may_write || !is_due(compact_at_, settings_.history * histories)) return;
+  if (const int64_t revision = std::exchange(compact_to_, counted.revision)) etcd_.compact(revision);
 }
 
 void Upkeep::keep_quota(const etcdserverpb::StatusResponse& status) try {
