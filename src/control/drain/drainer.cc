@@ -31,6 +31,8 @@ constexpr Duration kRestForEachHost = 5us;
 constexpr Duration kRestForEachFurtherDrain = 100us;
 // Weights are worked out for all drains together. Among more than this, a new one with no cap waits for the tick.
 constexpr size_t kMostDrainsWeighedAtOnce = 16;
+// A survey also orders the host's queue by the newest load times. In a larger drain that waits for a VM of its to move.
+constexpr size_t kMostHostsSurveyedAtEachReport = 500;
 constexpr double kLeastWeight = 0.05;
 // Scales the weights of a drain while one with a higher priority runs.
 constexpr double kOutranked = 0.25;
@@ -192,6 +194,16 @@ void Drainer::reconsider(const Host& host) {
   }
 }
 
+void Drainer::on_backlog(const Host& host) {
+  for (const auto& name : jobs_by_host_[host.name]) {
+    Job& job = jobs_.at(name);
+    Source& source = job.sources.at(host.name);
+    source.stale |= job.sources.size() <= kMostHostsSurveyedAtEachReport;
+    if (!source.stale) read_backlog(source);
+    plan_soon(name);
+  }
+}
+
 void Drainer::plan_soon() {
   plan_.ring_by(next_plan_);
 }
@@ -315,10 +327,15 @@ void Drainer::survey(Source& source, const Drain& drain) {
       source.has_earlier_vms = !standing_of(*vm, drain, context_.fleet, helpers_.placement).goes_last;
   }
   order_departures(source.queue, std::move(scouted), helpers_.reports);
+  source.open = sizes_newest_first(std::move(open));
+  read_backlog(source);
+}
 
+void Drainer::read_backlog(Source& source) {
+  const Host& host = *source.host;
   const Reports::OfHost& report = helpers_.reports.of_host(host.name);
   const uint64_t ended_since_report = host.attempts_ended - report.attempts_ended;
-  source.pipeline = Pipeline(report.backlog, sizes_newest_first(std::move(open)), ended_since_report);
+  source.pipeline = Pipeline(report.backlog, source.open, ended_since_report);
   helpers_.placement.set_unsent(host, source.pipeline.unsent_bytes());
 }
 
@@ -457,7 +474,7 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     // A stale source was changed by a drain with a higher priority, just now.
     if (source.queue.empty() || source.stale) continue;
     if (!first.empty() && !first.contains(name)) continue;
-    if (!source.host->up() || !helpers_.reports.awaits_clock_of(*source.host)) turns.push(&source);
+    turns.push(&source);
   }
 
   const Bytes mean_left = all_left / std::max<size_t>(senders, 1);
@@ -469,6 +486,7 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     if (tried == kStartsInOneTurn) return plan_soon(drain.name);
     Source& source = *turns.top();
     turns.pop();
+    if (source.host->up() && helpers_.reports.awaits_clock_of(*source.host)) continue;
     size_t& in_rack = running_in_rack[source.host->spec().rack()];
     if (!below(source.running, limits.per_host()) || !below(in_rack, limits.per_rack())) continue;
     if (!limits.at_once() && source.host->up() && !is_called_for(source, drain, mean_left)) continue;
@@ -525,6 +543,7 @@ bool Drainer::start_next(Source& source, const Drain& drain) {
   ++source.running;
   source.sending = true;
   source.queued_bytes -= vm.size;
+  source.open.insert(source.open.begin(), vm.size);
   source.pipeline.add(vm.size);
   helpers_.placement.set_unsent(*source.host, source.pipeline.unsent_bytes());
   const Need need = Need::to_migrate(vm);

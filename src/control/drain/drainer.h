@@ -29,6 +29,8 @@ class Drainer : public Fleet::Listener {
   void on_planner_changed();
   // Something that bears on what this host should be sending has changed.
   void reconsider(const Host& host);
+  // The same, if that is only its reported backlog.
+  void on_backlog(const Host& host);
 
  private:
   // One host of one drain, as it was last surveyed.
@@ -48,6 +50,8 @@ class Drainer : public Fleet::Listener {
     bool sending = false;
     // One of its VMs that need not go last is being sent, or may start. See Standing::goes_last.
     bool has_earlier_vms = false;
+    // The sizes of the VMs that have state to send, newest attempt first.
+    std::vector<Bytes> open;
     Pipeline pipeline;
     // The hosts that VMs are leaving to make room for this one's.
     Names clearing;
@@ -85,6 +89,7 @@ class Drainer : public Fleet::Listener {
   void tick();
   void redirect_attempts();
   void survey(Source& source, const Drain& drain);
+  void read_backlog(Source& source);
   void survey_idle_vm(Source& source, const Vm& vm, const Drain& drain);
   void publish();
   void publish_demand();

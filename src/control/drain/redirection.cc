@@ -16,10 +16,14 @@ constexpr double kMargin = 1.2;
 constexpr double kUnusedOverPeak = 1.5;
 // The share of the drain's remaining time for which a plateau must have lasted. Other hosts have work for longer.
 constexpr double kPatience = 0.1;
+// Between two choices. Judging a source takes about a twentieth of this.
+constexpr Duration kRestForEachSource = 200us;
 
 }  // namespace
 
 std::vector<const Vm*> Redirector::choose(std::span<const Host* const> sources) {
+  const Duration rest = kRestForEachSource * std::ssize(sources);
+  if (context_.now() < chosen_at_ + rest) return {};
   std::map<std::string, Arrivals> by_destination;
   std::map<std::string, std::vector<const Host*>> by_rack;
   for (const Host* source : sources) by_rack[source->spec().rack()].push_back(source);
@@ -32,7 +36,7 @@ std::vector<const Vm*> Redirector::choose(std::span<const Host* const> sources) 
     for (const Host* host : hosts) add_attempts_of(*host, {share * below_its_peak(*host).bytes_per_s}, by_destination);
   }
 
-  const Duration elapsed = std::min(context_.now() - std::exchange(chosen_at_, context_.now()), kChangeOver);
+  const Duration elapsed = std::min(context_.now() - std::exchange(chosen_at_, context_.now()), kChangeOver + rest);
   std::erase_if(pressed_, [&](const auto& entry) { return !by_destination.contains(entry.first); });
   std::vector<const Vm*> chosen;
   for (auto& [name, arrivals] : by_destination) {
