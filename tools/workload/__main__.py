@@ -10,7 +10,6 @@ from pathlib import Path
 from . import REPOSITORY, CannotRun, plain_tcp
 from .load import load
 from .plan import Plan
-from .split import share
 
 
 def _arguments():
@@ -52,6 +51,13 @@ def _arguments():
     split.add_argument("--site", help="of this share's hosts")
     split.add_argument("--faults", type=Path, metavar="FILE", help="for --merge: what was done to the machines")
     split.add_argument("--clock-error-ms", type=float, default=50, help="for --merge: how far clocks may differ")
+    split.add_argument(
+        "--clocks-ahead-ms",
+        type=lambda text: [float(each) for each in text.split(",")],
+        default=[],
+        metavar="MS,...",
+        help="for --merge: how far ahead each machine's clock was measured to be, in the order of their shares",
+    )
     return parser.parse_args()
 
 
@@ -81,12 +87,13 @@ def main():
     os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
     if plan.real_guests and (arguments.share is not None or arguments.merge):
         raise CannotRun("real guests run on one machine only, which has their network")
-    if plan.workload.fence_after_s and (arguments.share is not None or arguments.merge):
-        raise CannotRun("fence_after_s works on one machine only, which has the power switches")
-    if arguments.make_certs:
-        return share.make_certificates(plan, _programs(), arguments.out)
-    if arguments.share is not None:
-        return share.launch(plan, _programs(), arguments)
+    if arguments.make_certs or arguments.share is not None:
+        programs = _programs()
+        from .split import share  # As below.
+
+        if arguments.make_certs:
+            return share.make_certificates(plan, programs, arguments.out)
+        return share.launch(plan, programs, arguments)
     _clear(arguments.out)
     programs = _programs()
     if plan.workload.fence_after_s and plan.real_hosts and "BATON_BIN" not in os.environ:

@@ -31,5 +31,6 @@ def completed_only_once_running(timeline):
     for migration in timeline.reported:
         if migration.completed and migration.vm.hollow:
             destination = migration.report["destination"]
-            if not any(migration.started <= t <= migration.ended for t in arrivals[migration.vm.name, destination]):
+            earliest, latest = migration.started - timeline.clock_error_s, migration.ended + timeline.clock_error_s
+            if not any(earliest <= t <= latest for t in arrivals[migration.vm.name, destination]):
                 yield f"{migration} was reported completed {timeline.at(migration.ended)}, before {destination} ran it"

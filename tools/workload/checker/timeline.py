@@ -89,10 +89,12 @@ class Timeline:
             return math.inf
         over = drain.over["t"] + self.clock_error_s
         host = self.host_of(vm, over)
+        if host not in drain.hosts:
+            return over
         fenced = any(each.kind == "destroy" and host in each.hosts and each.healed <= over for each in self.faults)
         # The runner sees a fence of the service's only a moment later.
         fenced |= bool(self.workload.fence_after_s) and any(each["host"] == host for each in self.events["fenced"])
-        if host in drain.hosts and (fenced or (vm.hollow and self._was_moving(vm, over))):
+        if fenced or (vm.hollow and self._was_moving(vm, over)):
             return next((arrival.t for arrival in self.arrivals[vm.name] if arrival.t > over), over)
         return over
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from .. import schema
 from ..machine.node import Census
 from ..observers import planner, store_metrics
+from ..plan import Plan
 from ..real_guests import inspection
 from . import replacements
 from .points import Held
@@ -47,10 +48,15 @@ def candidates(fault, fleet):
     hosts = [*fleet.with_role("host"), *fleet.hollow_hosts.values()]
     if fault.target in schema.HOST_TARGETS:
         return hosts
-    group = fleet.plan.hosts_of(fault.target)
-    racks = set(sorted({host.rack for host in group})[: fault.racks or None])
-    names = {host.name for host in group if host.rack in racks}
+    names = set(hosts_of_target(fault, fleet.plan))
     return [node for node in hosts if node.name in names]
+
+
+def hosts_of_target(fault: schema.Fault, plan: Plan) -> list[str]:
+    """By name, if the target is a group."""
+    group = plan.hosts_of(fault.target)
+    racks = set(sorted({host.rack for host in group})[: fault.racks or None])
+    return [host.name for host in group if host.rack in racks]
 
 
 class Aim:

@@ -46,7 +46,7 @@ class Faults:
                 if firing == 1:
                     self._history.record("missed", fault=number, kind=fault.kind, target=fault.target)
                 break
-            self._strike(fault, aiming.result(), snapshots)
+            self._strike(fault, aiming.result(), snapshots, next(self._ids))
             if not fault.every_s or firing == fault.times or actions.done():
                 break
             due = max(due + fault.every_s, clock.now())
@@ -56,10 +56,10 @@ class Faults:
         await clock.until(due)
         return await aim.Aim(fault, draws, self._fleet, self._tracker, self.points).take()
 
-    def _strike(self, fault, shot, snapshots):
+    def _strike(self, fault, shot, snapshots, name):
         effect = EFFECTS[fault.kind](fault, shot, self.surroundings, snapshots)
         effect.strike()
-        fields = {"kind": fault.kind, "hosts": effect.hosts, "phase": self._phase_hit(shot), "id": next(self._ids)}
+        fields = {"kind": fault.kind, "hosts": effect.hosts, "phase": self._phase_hit(shot), "id": name}
         if shot.held:
             shot.held.release()
         aimed = {"target": fault.target, "aimed_at": fault.phase, "vm": shot.vm, "attempt": shot.attempt}

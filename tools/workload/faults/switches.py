@@ -26,8 +26,11 @@ class Switches:
         await api.call("SetFencing", power_pb.SetFencingRequest(policy=policy))
         hosts = []
         for name, host in self._fleet.plan.hosts.items():
-            address = CORE_ADDRESS if isinstance(network, Fabric) else network.address(name)
-            device = self._panel.outlet(name) if host.group.hollow else self._panel.start_bmc(name, address)
+            if host.group.hollow:
+                device = self._panel.outlet(name)
+            else:
+                address = CORE_ADDRESS if isinstance(network, Fabric) else network.address(name)
+                device = self._panel.start_bmc(name, address)
             hosts.append({"name": name, "methods": [{"devices": [device]}]})
         for start in range(0, len(hosts), _HOSTS_PER_CALL):
             request = power_pb.SetPowerDevicesRequest(hosts=hosts[start : start + _HOSTS_PER_CALL])

@@ -11,7 +11,7 @@ _COUNTERS = {"puts": b"etcd_debugging_mvcc_put_total ", "commits": b"etcd_server
 
 async def sample(fleet, history):
     """Only with hollow hosts: elsewhere it is too small to matter, and asking could disturb a pause."""
-    while fleet.hollow_hosts:
+    while fleet.plan.hollow_processes:
         census = Census()
         for node in fleet.nodes.values():
             if node.role != "host":

@@ -20,6 +20,8 @@ _MOST_TAKEN_AT_ONCE = 64
 
 
 class Rollouts:
+    maintenance = Maintenance
+
     def __init__(self, surroundings: Surroundings, inspector: Inspector) -> None:
         self._around = surroundings
         self._inspector = inspector
@@ -31,11 +33,11 @@ class Rollouts:
     async def start(self, action: schema.Rollout, number: int, settings: Any) -> Coroutine[None, None, None]:
         """Returns, once it is accepted, the work that sees it to its end."""
         await self._one_at_a_time.acquire()
-        plan, name = self._around.fleet.plan, f"rollout-{number}"
+        maintenance = self.maintenance(self._around, action, number)
+        plan, name = self._around.fleet.plan, maintenance.rollout
         hosts = [host.name for host in plan.hosts_of(action.rollout)]
-        failing = plan.random("action", number).sample(hosts, round(action.fail_share * len(hosts)))
-        self._left_down.update(failing)
-        maintenance = Maintenance(self._around, action, name, set(failing))
+        self._left_down.update(maintenance.failing)
+        await maintenance.prepare()
         await self._inspector.record_sizes(hosts)
         self._around.history.record("rollout", rollout=name, hosts=hosts, action=number)
         if action.waves:

@@ -19,10 +19,11 @@ class Layout:
         self._machines = machines
         serving = range(1, len(machines))
         for_hosts = serving[max(len(plan.controllers), len(plan.store_members)) :] or serving
+        with_hosts = [*(host.name for host in plan.real_hosts), *plan.hollow_processes]
         self._shares = {
             **dict(zip(plan.store_members, itertools.cycle(serving))),
             **dict(zip(plan.controllers, itertools.cycle(serving))),
-            **dict(zip(plan.hosts, itertools.cycle(for_hosts))),
+            **dict(zip(with_hosts, itertools.cycle(for_hosts))),
         }
 
     def nodes_of(self, share):

@@ -6,13 +6,17 @@ they may be, and each VM's own events are put in order by its epochs and steps, 
 
 import collections
 import contextlib
+import gc
 import itertools
 import json
 import math
 import tomllib
+from typing import Any
 
 from .. import CannotRun, reference, results, schema
 from .share import EVENTS
+
+Event = dict[str, Any]
 
 _TIMES = ("t", "t_all", "t_call", "t_started")
 _OF_A_VM = ("run", "stop", "input", "write", "read", "audit")
@@ -35,16 +39,17 @@ class OutsideFaults:
 
 
 def merge(plan, programs, arguments):
-    shares = [read_share(folder / EVENTS) for folder in arguments.merge]
+    gc.disable()  # A long history is millions of objects, none of them garbage.
+    shares = [read_share(folder / EVENTS, arguments.clocks_ahead_ms) for folder in arguments.merge]
     declared = _read_faults(arguments.faults) if arguments.faults else ()
     events = combine(shares, declared, arguments.clock_error_ms / 1000)
     reference.add_expected(plan, events, programs)
     return results.conclude(plan, events, arguments.out)
 
 
-def read_share(path):
+def read_share(path, clocks_ahead_ms=()):
     """Its lives, each a list of events on the wall clock that begins with `share`."""
-    lives = []
+    lives, ahead_ms = [], dict(enumerate(clocks_ahead_ms))
     try:
         with open(path, "rb") as file:
             for line in file:
@@ -52,8 +57,12 @@ def read_share(path):
                     event = json.loads(line)
                     if event["ev"] == "share":
                         lives.append([])
+                        event["since_1970"] -= ahead_ms.get(event["share"], 0) / 1000
                     lives[-1].append(event)
-                    event.update({name: event[name] + lives[-1][0]["since_1970"] for name in _TIMES if name in event})
+                    since_1970 = lives[-1][0]["since_1970"]
+                    event.update({name: event[name] + since_1970 for name in _TIMES if name in event})
+                    if "due" in event:
+                        event["due"] = [t + since_1970 for t in event["due"]]
     except OSError as error:
         raise CannotRun(f"--merge: {error}") from error
     return [_settle_writes(sorted(life, key=lambda event: event["t"])) for life in lives]
@@ -79,6 +88,8 @@ def _read_faults(path):
 def combine(shares, declared, clock_error_s):
     lives = [life for lives in shares for life in lives]
     events = sorted([*itertools.chain(*lives), *_fault_events(shares, declared)], key=lambda event: event["t"])
+    _put_hollow_runs_after_stops(events, clock_error_s)
+    events = _join_faults(events)
     _add_leftovers(events, clock_error_s)
     return [{"t": events[0]["t"], "ev": "merged", "clock_error_s": clock_error_s}, *_in_order_of_epochs(events, lives)]
 
@@ -97,6 +108,37 @@ def _fault_events(shares, declared):
         fields = {"kind": kind, "hosts": hosts, "phase": "any", "id": number}
         yield {"t": began, "ev": "fault", **fields}
         yield {"t": healed, "ev": "heal", **fields}
+
+
+def _join_faults(events: list[Event]) -> list[Event]:
+    """Each share records its own part of a fault. The whole lasts from the first strike to the last heal."""
+    parts = collections.defaultdict(list)
+    for event in events:
+        if event["ev"] in ("fault", "heal"):
+            parts[event["ev"], event["id"]].append(event)
+    dropped = set()
+    for (kind, _), of_one in parts.items():
+        whole = of_one[0 if kind == "fault" else -1]
+        whole["hosts"] = [host for part in of_one for host in part["hosts"]]
+        dropped |= {id(part) for part in of_one if part is not whole}
+    return [event for event in events if id(event) not in dropped]
+
+
+def _put_hollow_runs_after_stops(events: list[Event], clock_error_s: float) -> None:
+    """A hollow VM has no epochs in its events, and its pause can be shorter than the difference of two clocks."""
+    running_on: dict[str, str] = {}
+    early: dict[str, Event] = {}
+    for event in events:
+        if event["ev"] == "hollow_run":
+            if event["from"] == "migration" and event["vm"] in running_on:
+                early[event["vm"]] = event
+            running_on[event["vm"]] = event["host"]
+        elif event["ev"] in ("hollow_stop", "hollow_exit") and running_on.get(event["vm"]) == event["host"]:
+            del running_on[event["vm"]]
+        elif event["ev"] == "hollow_stop" and (run := early.pop(event["vm"], None)):
+            if event["t"] - run["t"] <= clock_error_s:
+                run["t"] = math.nextafter(event["t"], math.inf)
+    events.sort(key=lambda event: event["t"])
 
 
 def _in_order_of_epochs(events, lives):

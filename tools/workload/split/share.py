@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import time
+from collections.abc import Iterator
 
 from .. import CannotRun, schema
 from ..clients import writers
@@ -14,12 +15,18 @@ from ..machine.worker import sleep_unless
 from ..observers.inspection import Inspector
 from ..observers.tracker import Tracker
 from ..observers.usage import ProgramDied, Usage
+from ..plan import Plan
+from ..run import Run
+from . import part
+from .faults import FaultsElsewhere
 from .layout import Layout
+from .rollouts import RolloutsElsewhere
 
 EVENTS = "events.jsonl"
 _LAST_LOOK_S = 120
 
 _EMULATED_NETWORK_KEYS = ("rack_uplink_mbit", "tenant_flows", "rtt_ms", "jitter_ms", "loss")
+_FAULTS_OF_ANY_NODE = ("kill", "crash", "pause")
 
 
 def make_certificates(plan, programs, directory):
@@ -50,7 +57,7 @@ def launch(plan, programs, arguments):
         if arguments.share == 0:
             return asyncio.run(_drive(fleet))
         fleet.add(layout.nodes_of(arguments.share))
-        return asyncio.run(_serve(fleet, history, out))
+        return asyncio.run(_serve(fleet, history, out, arguments.share))
 
     return sandbox.run(work, isolated=False)
 
@@ -61,15 +68,29 @@ def _check(plan, arguments):
         raise CannotRun(f"--share must be below {len(arguments.machines)}, the number of --machines")
     if workload.tls and not arguments.certs:
         raise CannotRun("--share needs --certs: make them once with --make-certs, and copy them to every machine")
-    for key, used in (
-        ("faults", workload.faults),
-        ("rollout", any(isinstance(action, schema.Rollout) for action in workload.actions)),
-        *((f"network.{key}", getattr(workload.network, key)) for key in _EMULATED_NETWORK_KEYS),
-        ("hosts.link_mbit", any(group.link_mbit for group in workload.hosts)),
-        ("hosts.hollow", any(group.hollow for group in workload.hosts)),
-    ):
-        if used:
-            raise CannotRun(f"{key} works on one machine only; across machines, caps and faults come from outside")
+    if key := next(_keys_for_one_machine(plan), None):
+        raise CannotRun(f"{key} works on one machine only; see Several machines in workloads/README.md")
+
+
+def _keys_for_one_machine(plan: Plan) -> Iterator[str]:
+    workload = plan.workload
+    yield from (f"network.{key}" for key in _EMULATED_NETWORK_KEYS if getattr(workload.network, key))
+    if any(host.group.link_mbit for host in plan.real_hosts):
+        yield "hosts.link_mbit, unless they are hollow,"
+    if workload.fence_after_s and plan.real_hosts:
+        yield "fence_after_s, unless all hosts are hollow,"
+    maintained = set()
+    for number, action in enumerate(workload.actions):
+        if isinstance(action, schema.Restore) or (isinstance(action, schema.Rollout) and action.waves):
+            yield f"actions.{number}"
+        elif isinstance(action, schema.Rollout):
+            maintained |= {action.rollout, "any"}
+    for number, fault in enumerate(workload.faults):
+        kinds = _FAULTS_OF_ANY_NODE if fault.target in schema.CONTROL_TARGETS else (*_FAULTS_OF_ANY_NODE, "destroy")
+        aims_at_migration = fault.phase != "any" or fault.target in schema.ROLES
+        # The driver takes a host's new run for the end of its maintenance.
+        if fault.kind not in kinds or fault.every_s or aims_at_migration or fault.target in maintained:
+            yield f"faults.{number}"
 
 
 def _begin_history(path, share, nodes):
@@ -81,13 +102,11 @@ def _begin_history(path, share, nodes):
 
 
 async def _drive(fleet):
-    from ..run import Run  # Only this share needs gRPC.
-
-    return 0 if await Run(fleet).execute() else 1
+    return 0 if await Run(fleet, FaultsElsewhere, RolloutsElsewhere).execute() else 1
 
 
-async def _serve(fleet, history, out):
-    """SIGUSR1 asks for the last look. A share with a controller or store member then serves on, for the others."""
+async def _serve(fleet, history, out, share):
+    """SIGUSR1 asks for the last look. A share that has more than real hosts then serves on, for the others."""
     finishing = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, finishing.set)
     (out / "pid").write_text(f"{os.getpid()}\n")
@@ -101,7 +120,9 @@ async def _serve(fleet, history, out):
     try:
         async with asyncio.TaskGroup() as tasks:
             watchers = [tasks.create_task(tracker.follow()), tasks.create_task(usage.watch())]
+            playing = tasks.create_task(part.play(fleet, tracker, history, share))
             load = await _machine_load(finishing)
+            playing.cancel()
             await _take_last_look(workers, Inspector(fleet.paths.run, tracker, history))
             usage.record()
             history.record("machine", nodes=list(fleet.nodes), **load)
