@@ -110,6 +110,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [a-busy-controller](a-busy-controller.md): walks, a mirror that fell behind, one hot key, and what an overloaded controller does
 - [standby-streams](standby-streams.md): a takeover with no handshakes, hedged reads, and a controller's start
 - [a-fleet-at-its-peak](a-fleet-at-its-peak.md): who hears hosts' traffic, who is let in first, and what breaks next; [sizing-runs](sizing-runs.md) has the earlier runs
+- [a-whole-zone](a-whole-zone.md): 100,000 hosts on 25 machines, what broke, and listing the store in slices
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
 - [many-machines](many-machines.md): runs on 52, and what a real network does to short queues
 - [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)

@@ -1,5 +1,9 @@
 # A whole zone
 
+These runs were of 999f4dd0, a line of work that had moved guests' journals out of the store. Its listing in slices, its patience with a large store, its
+huge pages, its savings on the planner's thread and its runner were ported from there. **The port has not run at this size**, and it asks only the store's
+leader for slices, since a lagging member may answer from a bad copy. So the times below are that commit's.
+
 ## The question that one machine left
 
 On 32 cores, 40,000 hollow hosts and their control plane keep 23 busy, and 50,000 did not finish starting ([a-fleet-at-its-peak](a-fleet-at-its-peak.md)). Only more machines can answer these:
@@ -13,7 +17,8 @@ The smallest set for the first is 25 machines of 8 cores: the driver, one for ea
 Later: do the zone and the fleet still hold once journals have left the store? And how do 1,000 drains compare with one, where the cores are not shared?
 
 They were virtual machines with Linux 7.3. Their network was tunnelled through their own cores, with a round trip of 2 ms; one copy of the store crossed it at 60 MB/s. Up to 27% of a machine's time was stolen.
-[results.md](../docs/results.md#a-zone-of-100000-hosts) has the figures. **One control plane holds the zone and keeps its promises, but misses most targets of speed.** Cells were not built.
+**One control plane held the zone and kept its promises, but missed most targets of speed:** the drain took 1.09 times its floor, the API's p99 was 2.7 s, and
+the API was back 45 s after all controllers restarted.
 
 ## The runner
 

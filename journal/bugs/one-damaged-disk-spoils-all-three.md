@@ -5,7 +5,7 @@ copied its database and deleted their own, and the VM could never start again.
 
 etcd's log has checksums, but its database has none, and nothing was verified before an old copy was deleted.
 
-In Baton's own etcd each value now ends in a checksum of its key and itself, and `store/database.cc` reads the file and checks
+In Baton's own etcd each value now ends in a checksum of its key and itself, and `store/database/database.cc` reads the file and checks
 those and its tree. A member does so while it waits, and does not found if it is damaged; when it has joined, before it
 deletes its old copy; and again and again while it serves, starting over if it finds damage. Clients use no damaged value, and
 a backup takes another member's database. We did not compare the members' databases with each other instead: with one of three

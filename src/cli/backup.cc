@@ -17,7 +17,7 @@
 #include "control/state/keys.h"
 #include "control/state/timelines.h"
 #include "store/checksum.h"
-#include "store/snapshot.h"
+#include "store/database/snapshot.h"
 
 namespace baton::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "security/files.h"
-#include "store/database.h"
+#include "store/database/database.h"
 #include "store/member/etcd_admin.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"

@@ -9,10 +9,10 @@
 #include "security/files.h"
 #include "security/grpc.h"
 #include "store/checksum.h"
-#include "store/database.h"
+#include "store/database/database.h"
+#include "store/database/snapshot.h"
 #include "store/member/disk.h"
 #include "store/member/etcd_admin.h"
-#include "store/snapshot.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
 

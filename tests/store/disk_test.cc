@@ -7,7 +7,7 @@
 #include <csignal>
 
 #include "security/files.h"
-#include "store/database.h"
+#include "store/database/database.h"
 #include "store/member/rules.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"

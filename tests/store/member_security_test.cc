@@ -13,7 +13,7 @@
 #include "security/files.h"
 #include "security/grpc.h"
 #include "security/trust.h"
-#include "store/snapshot.h"
+#include "store/database/snapshot.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
 

@@ -8,8 +8,8 @@
 #include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
 #include "store/batch.h"
 #include "store/checksum.h"
+#include "store/database/snapshot.h"
 #include "store/member/disk.h"
-#include "store/snapshot.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
 

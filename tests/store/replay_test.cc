@@ -12,7 +12,7 @@
 #include "etcd/wal/walpb/record.pb.h"
 #include "security/files.h"
 #include "store/batch.h"
-#include "store/database.h"
+#include "store/database/database.h"
 #include "store/member/disk.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"

@@ -8,7 +8,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "store/database.h"
+#include "store/database/database.h"
 
 namespace baton::member {
 

@@ -15,7 +15,7 @@
 #include <set>
 
 #include "etcd/etcdserver/etcdserverpb/raft_internal.pb.h"
-#include "store/database.h"
+#include "store/database/database.h"
 #include "store/member/rules.h"
 
 namespace baton::member {

@@ -1,6 +1,6 @@
 // The file is a bbolt database: two header pages, and a B+ tree of named buckets, each a B+ tree itself. etcd's bucket
 // "key" has a KeyValue for each write, under its revision.
-#include "store/database.h"
+#include "store/database/database.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>

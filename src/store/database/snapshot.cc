@@ -1,5 +1,5 @@
 // Asks each member in turn for a snapshot of its database, and replays the writes in it.
-#include "store/snapshot.h"
+#include "store/database/snapshot.h"
 
 #include <fcntl.h>
 
@@ -13,7 +13,7 @@
 #include "security/grpc.h"
 #include "security/grpc_clock.h"
 #include "store/checksum.h"
-#include "store/database.h"
+#include "store/database/database.h"
 
 namespace baton::store {
 namespace {
