@@ -1,6 +1,7 @@
 // Measures what a full-size fleet costs the controller's one thread: 40,000 hosts, or as many as its argument says,
 // with five VMs each that take 85% of their devices and memory. It runs on a store in memory and a virtual clock. The
-// longest single turn is what an API call or a host might wait behind.
+// longest single turn is what an API call or a host might wait behind. With a second argument, it instead fences that
+// many hosts.
 #include <fmt/core.h>
 
 #include <ctime>
@@ -67,6 +68,22 @@ class Bench : model::Scheduler, Clock, Network, Observer {
     measure("drain 200 more racks, 2,000 at once", 2s, [&] { drain(20, 220, /*dry_run=*/false); });
     measure("get that drain", 10ms, [&] { controller_.api().get_drain(last_drain_, [](const auto&) {}); });
     measure("a second with both running", 1s, [] {});
+  }
+
+  // Those of their VMs that fit nowhere stay down, since no host takes part and so none moves aside.
+  void lose(int hosts) {
+    measure("load the mirror", 1s, [&] { controller_.start(); });
+    store::Transaction fences;
+    for (int i = 0; i < hosts; ++i) {
+      const std::string key = fmt::format("{}host-{}", keys::kHost, i);
+      cluster::HostRecord host;
+      host.ParseFromString(store_.entries().at(key).value);
+      host.set_fenced(true);
+      fences.puts.push_back({key, host.SerializeAsString()});
+      fences.puts.push_back({keys::kRun + host.spec().name(), keys::kFenced});
+    }
+    measure("fence those hosts, and two seconds", 2s, [&] { filler_->commit(fences, [](const store::Outcome&) {}); });
+    measure("ten seconds more", 10s, [] {});
   }
 
  private:
@@ -142,5 +159,5 @@ class Bench : model::Scheduler, Clock, Network, Observer {
 int main(int argc, char** argv) {
   baton::control::Bench bench;
   bench.fill_store(argc > 1 ? std::stoi(argv[1]) : 40'000);
-  bench.run();
+  argc > 2 ? bench.lose(std::stoi(argv[2])) : bench.run();
 }

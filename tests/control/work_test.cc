@@ -190,6 +190,76 @@ TEST(Work, OfARolloutsHostDoesNotGrowWithTheFleet) {
   EXPECT_LT(steps_in(kLarge), steps_in(kSmall) + (kLarge - kSmall) / 4);
 }
 
+// VMs of as many sizes and three priorities are down, and fit no host that is left.
+class SizedOutage : public Rig {
+ public:
+  explicit SizedOutage(int down) {
+    start_controllers(2);
+    for (const char* name : {"a", "b", "c", "d"}) add_host(name, {.memory = 16_MiB});
+    const int lost = down / kVmsOnHost;
+    for (int i = 0; i < lost; ++i) add_host(fmt::format("lost{}", i));
+    add_host("last", {.memory = 1_MiB});
+    add_vm("vm", "a");
+    add_vm("small", "last");
+    for (int i = 0; i < down; ++i) {
+      const Bytes memory = 1_GiB + 4_KiB * (i * 7919 % down);
+      call(&Api::create_vm,
+           fmt::format("name: 'x{}' host: 'lost{}' spec {{ memory_bytes: {} }} policy {{ priority: {} }}", i, i % lost,
+                       memory.count(), i % 3))
+          .value();
+    }
+    for (int i = 0; i < lost; ++i) fence(fmt::format("lost{}", i));
+    wait(35s);
+  }
+
+ private:
+  static constexpr int kVmsOnHost = 50;
+
+  void TestBody() override {}
+};
+
+TEST(Work, DoesNotGrowWithTheVmsThatAreDown) {
+  constexpr int kFew = 500;
+  constexpr int kMany = 2500;
+  const std::vector<std::pair<std::string, std::function<void(Rig&)>>> cases{
+      {"nothing", [](Rig&) {}},
+      {"a new VM", [](Rig& rig) { rig.add_vm("new", "d"); }},
+      {"a migration",
+       [](Rig& rig) {
+         rig.migrate("vm");
+         rig.complete("vm");
+       }},
+      {"a deletion", [](Rig& rig) { rig.call(&Api::delete_vm, "name: 'new'").value(); }},
+      {"a host for one of them",
+       [](Rig& rig) {
+         rig.add_host("large", {.slots = 1});
+         rig.wait(1s);
+         EXPECT_EQ(rig.call(&Api::get_host, "name: 'large'")->vms(), 1);
+       }},
+      {"another fence",
+       [](Rig& rig) {
+         rig.fence("last");
+         rig.wait(1s);
+         EXPECT_NE(rig.record("small").owner(), "last");
+       }},
+  };
+  const auto steps_of = [](Rig& rig, const auto& work) {
+    const size_t before = steps;
+    const Time end = rig.queue.now() + 2s;
+    work(rig);
+    rig.queue.run_until(end);
+    return steps - before;
+  };
+  SizedOutage small{kFew};
+  SizedOutage large{kMany};
+  for (const auto& [name, work] : cases) {
+    const size_t few = steps_of(small, work);
+    const size_t many = steps_of(large, work);
+    RecordProperty(name, fmt::format("{} and {}", few, many));
+    EXPECT_LT(many, few + (kMany - kFew) / 2) << name;
+  }
+}
+
 // A rollout whose window is full. Half of its hosts wait for a migration that never ends, and workers hold the others.
 class SizedWindow : public Rig {
  public:

@@ -78,6 +78,9 @@ Planner::Planner(Context& context, const Membership& membership, const Reports& 
       alarm_(context.timers, [this] { work(); }),
       released_alarm_(context.timers, [this] { finish_released_migrations(); }) {
   context.fleet.add_listener(*this);
+  recovery_room.on_news = [this](const Vm& vm) {
+    if (!revisits_.contains(vm.name)) review_soon(vm.name);
+  };
 }
 
 void Planner::on_planner_changed() {
@@ -167,7 +170,8 @@ void Planner::review_after(const std::string& vm, Duration delay) {
 void Planner::work() {
   for (size_t done = 0; writing_.size() < kMostWritesInFlight; ++done) {
     Queue& queue = pressing_.order.empty() ? routine_ : pressing_;
-    const bool lost_are_due = !lost_.empty() && -lost_.begin()->first >= priority_awaited();
+    const bool lost_are_due = !lost_.empty() && -lost_.begin()->first >= priority_awaited() &&
+                              restarting_.size() < restart_window_.size(context_.now());
     if (queue.order.empty() && !lost_are_due) return lost_.empty() ? void() : alarm_.ring_within(kLookAtLimitEvery);
     if (done == kReviewsInOneTurn) return alarm_.ring_soon();
     // Thousands may be looking for room in vain, so they get only every other review.
@@ -184,7 +188,8 @@ size_t Planner::free_places() const {
 }
 
 bool Planner::may_start() const {
-  return writing_.size() < std::min(window_.size(context_.now()), kMostWritesInFlight / 2) && free_places() > 0;
+  const size_t in_flight = writing_.size() - restarting_.size();
+  return in_flight < std::min(window_.size(context_.now()), kMostWritesInFlight / 2) && free_places() > 0;
 }
 
 // It is last among its equals, so that a single migration need not wait for a whole drain.
@@ -287,7 +292,9 @@ void Planner::review(const Vm& vm, bool redirect) {
   stalled_starts_.steer(vm, course);
   if (course.inspect) inspect(vm);
   if (course.clearing) room_maker_.begin(vm, course);
-  // Those that wait for room after a fence look again together, so that room which is freed goes by priority too.
+  // Thousands may lack room after a fence. They are told when there is some, and need not look.
+  if (!migration && vm.owner->record.fenced() && recovery_room_.lacks_room(vm)) course.revisit.reset();
+  // The others that wait there look again together, so that room which is freed goes by priority too.
   if (course.revisit > 0s && vm.owner->record.fenced())
     *course.revisit -= context_.now().time_since_epoch() % *course.revisit;
   if (course.revisit) review_after(vm.name, *course.revisit);
@@ -367,9 +374,12 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   if (course.migration && is_finished(course.migration->migration()))
     ending_.insert(course.migration->migration().name());
   writing_.insert(vm.name);
-  context_.commit(std::move(transaction), [this, doubt, sent = context_.now(), in_flight = writing_.size(),
+  const bool is_lost = vm.owner->record.fenced();
+  if (is_lost) restarting_.insert(vm.name);
+  const size_t in_flight = is_lost ? restarting_.size() : writing_.size() - restarting_.size();
+  context_.commit(std::move(transaction), [this, doubt, sent = context_.now(), is_lost, in_flight,
                                            course = std::move(course)](const store::Outcome& outcome) {
-    window_.on_answer(context_.now(), context_.now() - sent, in_flight);
+    (is_lost ? restart_window_ : window_).on_answer(context_.now(), context_.now() - sent, in_flight);
     if (course.placed && unknown(outcome)) return rule_out(doubt);
     placement_.release(doubt.hold);
     on_outcome(doubt.vm, course, outcome);
@@ -391,6 +401,7 @@ void Planner::rule_out(const Doubt& doubt) {
 
 void Planner::on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome) {
   writing_.erase(vm);
+  restarting_.erase(vm);
   if (const auto start = starting_.extract(vm)) starting_by_source_.set(start.mapped(), vm, false);
   // This very write may have given the VM another owner.
   if (const Vm* written = context_.fleet.vm(vm)) on_written_(*written->owner);

@@ -1,4 +1,4 @@
-// How many of the planner's writes may be in flight before a drain starts no more.
+// How many of the planner's writes may be in flight before a drain starts no more, or no more VMs are restarted.
 //
 // The store takes writes in the order in which they come. So each start that waits there holds up every later retry,
 // whose deadline is running, and the beats that keep this controller alive in its colleagues' eyes.

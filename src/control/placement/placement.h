@@ -126,8 +126,11 @@ class Placement : public Fleet::Listener {
   bool is_free(const HoldId& id) const;
   // Nothing for a host that takes no VMs.
   Resources free_on(const Host& host) const;
-  // How many holds have ended so far.
-  uint64_t releases() const { return releases_; }
+  // The same, if the migrations that are under way succeed.
+  Resources expected_on(const Host& host) const;
+  // Until this returns, those two say what the host had.
+  std::function<void(const Host&)> before_room_changes = [](const Host&) {};
+  std::function<void(const HoldId&)> on_release = [](const HoldId&) {};
   // The host's room may have changed.
   std::function<void(const Host&)> on_recount = [](const Host&) {};
   // Only such a VM is moved to make room for another.
@@ -324,7 +327,6 @@ class Placement : public Fleet::Listener {
   bool has_counted_all_ = false;
   bool widths_are_stale_ = false;
   uint64_t choices_ = 0;
-  uint64_t releases_ = 0;
 };
 
 }  // namespace baton::control

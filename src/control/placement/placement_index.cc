@@ -167,6 +167,11 @@ Resources Placement::free_on(const Host& host) const {
   return room ? room->free : Resources{};
 }
 
+Resources Placement::expected_on(const Host& host) const {
+  const Room* room = expected_.room_on(host);
+  return room ? room->free : free_on(host);
+}
+
 void Placement::remember_destination(const Host& source, const Host& host) {
   auto& sent_to = seats_[&source].sent_to;
   if (sent_to.size() == kDestinationsRemembered) sent_to.erase(sent_to.begin());
@@ -177,12 +182,12 @@ void Placement::remember_destination(const Host& source, const Host& host) {
 void Placement::release(const HoldId& id) {
   const auto hold = holds_.extract(id);
   if (!hold) return;
-  ++releases_;
   if (const HoldId* kept = find(kept_, id.vm); kept && *kept == id) kept_.erase(hold.key().vm);
   Seat& seat = seats_[hold.mapped().host];
   seat.held -= hold.mapped().resources;
   seat.held_bytes -= hold.mapped().incoming;
   on_host_load(*hold.mapped().host);
+  on_release(hold.key());
 }
 
 void Placement::Trial::take(const Host& host, const Resources& resources) {
@@ -295,6 +300,7 @@ void Placement::recount(const Host& host) {
 
 void Placement::index_room(const Seat& seat) {
   const Host& host = *seat.room.host;
+  before_room_changes(host);
   const bool up = seat.kind && host.up();
   up && !seat.cordoned ? open_.set(seat.room) : open_.erase(host);
   up&& seat.cordoned ? cordoned_.set(seat.room) : cordoned_.erase(host);
