@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "cli/error.h"
+#include "control/requests/recency.h"
 #include "security/grpc.h"
 #include "security/grpc_clock.h"
 
@@ -64,12 +65,17 @@ std::shared_ptr<grpc::ChannelCredentials> credentials_in(const std::string& cert
   }
 }
 
+std::optional<std::string> trailer(const grpc::ClientContext& context, const char* name) {
+  const auto& trailers = context.GetServerTrailingMetadata();
+  const auto found = trailers.find(name);
+  if (found == trailers.end()) return std::nullopt;
+  return std::string{found->second.data(), found->second.size()};
+}
+
 // An overloaded controller says when to come back.
 std::optional<Duration> pushback(const grpc::ClientContext& context) {
-  const auto& trailers = context.GetServerTrailingMetadata();
-  const auto hint = trailers.find("grpc-retry-pushback-ms");
   uint64_t ms = 0;
-  if (hint == trailers.end() || !absl::SimpleAtoi({hint->second.data(), hint->second.size()}, &ms)) return std::nullopt;
+  if (!absl::SimpleAtoi(trailer(context, "grpc-retry-pushback-ms").value_or(""), &ms)) return std::nullopt;
   return from_ms(ms);
 }
 
@@ -125,6 +131,18 @@ std::unique_ptr<Client::Stub> Client::stub_for(size_t controller) const {
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   return v1::Baton::NewStub(
       security::connect(controllers_.at(controller), security::kControllerName, credentials_, arguments));
+}
+
+grpc::Status Client::with_recency(grpc::ClientContext& context, const std::function<grpc::Status()>& call) const {
+  const TokenFile::Content before = token_file_ ? token_file_->read() : TokenFile::Content{};
+  if (max_age_ > 0s && (!token_file_ || before.token())) {
+    context.AddMetadata(control::kMaxAgeHeader, std::to_string(to_ms(max_age_)));
+    if (const auto token = before.token()) context.AddMetadata(control::kAfterHeader, *token);
+  }
+  grpc::Status status = call();
+  const bool is_answered = exit_for(status.error_code()) != Exit::kUnreachable && !pushback(context);
+  if (token_file_ && is_answered) token_file_->update(before, trailer(context, control::kTokenTrailer));
+  return status;
 }
 
 Client::Attempt Client::hedged(Attempt first, Attempt second, std::function<void()> take_second) {

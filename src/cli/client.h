@@ -12,6 +12,7 @@
 
 #include "base/units.h"
 #include "baton/v1/api.grpc.pb.h"
+#include "cli/token_file.h"
 #include "security/certificates.h"
 
 namespace baton::cli {
@@ -34,6 +35,11 @@ class Client {
 
   Access access() const { return {controllers_, certs_}; }
 
+  // Gets and lists may be answered from that long ago.
+  void set_max_age(Duration age) { max_age_ = age; }
+  // But never from before an answer to a client that had this file.
+  void set_token_file(const std::string& path) { token_file_.emplace(path); }
+
   // The request may arrive more than once, so one that changes something needs an idempotency key.
   template <typename Request, typename Response>
   Response call(Method<Request, Response> method, const Request& request) {
@@ -43,7 +49,9 @@ class Client {
     Response response;
     Response second;
     const auto into = [&](Response& answer) -> Attempt {
-      return [&](Stub& stub, grpc::ClientContext& context) { return (stub.*method)(&context, request, &answer); };
+      return [&](Stub& stub, grpc::ClientContext& context) {
+        return with_recency(context, [&] { return (stub.*method)(&context, request, &answer); });
+      };
     };
     retry(kReads ? hedged(into(response), into(second), [&] { response.Swap(&second); }) : into(response));
     return response;
@@ -91,6 +99,7 @@ class Client {
   bool read_replaced_certificates();
   std::unique_ptr<Stub> stub_for(size_t controller) const;
   void dial(size_t controller);
+  grpc::Status with_recency(grpc::ClientContext& context, const std::function<grpc::Status()>& call) const;
   // If `first` is slow, `second` goes to another controller meanwhile. If that one answers sooner, `take_second` is
   // called, and it becomes the controller in use.
   Attempt hedged(Attempt first, Attempt second, std::function<void()> take_second);
@@ -106,6 +115,8 @@ class Client {
   // Empty unless the certificate is not valid now, in which case no retry can help.
   std::string certificate_problem_;
   Duration patience_;
+  Duration max_age_{};
+  std::optional<TokenFile> token_file_;
   std::optional<v1::Instant> given_at_;
   size_t current_ = 0;
   std::unique_ptr<Stub> stub_;

@@ -3,6 +3,8 @@
 #include <google/protobuf/stubs/common.h>
 #include <grpc/support/log.h>
 
+#include <set>
+
 #include "base/log.h"
 #include "cli/commands/backend_flags.h"
 #include "cli/commands/commands.h"
@@ -75,6 +77,22 @@ void add_global_flags(CLI::App& app, Context::Flags& flags) {
   app.add_option("--etag", flags.etags, "As it was shown to you. A change is refused if that is out of date")
       ->type_name("ETAG")
       ->allow_extra_args(false);
+  app.add_option("--token-file", flags.token_file, "With --max-age, see all that commands with this file did or saw")
+      ->type_name("FILE")
+      ->check(not_empty())
+      ->envname("BATON_TOKEN_FILE");
+}
+
+// Only to the commands that do nothing but look. The others act on what they read.
+void add_max_age(CLI::App& parent, Context::Flags& flags) {
+  static const std::set<std::string> kLooks = {"audit", "explain", "hosts", "list", "show"};
+  for (CLI::App* command : parent.get_subcommands({})) {
+    add_max_age(*command, flags);
+    if (!kLooks.contains(command->get_name())) continue;
+    add_duration(
+        *command, "--max-age", [&](Duration age) { flags.max_age = age; },
+        "Take an answer that is up to this old, such as 3s, rather than wait for the store");
+  }
 }
 
 Exit complain(Exit exit, const std::string& message) {
@@ -121,6 +139,7 @@ Exit run(int argc, char** argv) {
   add_revocation_commands(app, context);
   add_storage_commands(app, context);
   add_completion_command(app, context);
+  add_max_age(app, context.flags);
   settings::add_standard_flags(app);
 
   try {

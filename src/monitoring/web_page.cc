@@ -22,6 +22,8 @@ constexpr uint32_t kRows = 50;
 // These come first, and must not push the rest off the screen.
 constexpr uint32_t kRowsOfDownVms = 10;
 constexpr uint32_t kPauses = 1000;
+// The page then costs the store nothing, and does not stand still through an election.
+constexpr Duration kMaxAge = 3s;
 
 // Names are plain, so nothing needs unescaping.
 using Query = std::map<std::string, std::string>;
@@ -135,14 +137,22 @@ v1::ListMigrationsRequest migrations_request(const std::string& drain, const std
   return request;
 }
 
-void answer(control::Controller& controller, const std::string& path, Query query, const Respond& respond) {
+// As with any other read, it is strict if it would count a host as safe to reboot.
+void summarize(control::Controller& controller, const control::Caller& caller, bool strict, const Respond& respond) {
+  controller.api().get_cluster({}, [=, &controller](const absl::StatusOr<v1::Cluster>& cluster) {
+    if (!cluster.ok()) return respond([status = cluster.status()] { return refusal(status); });
+    const control::Stats stats = controller.stats();
+    if (strict || stats.hosts_safe_to_reboot == 0)
+      return respond([stats] { return Response{.body = summary_json(stats)}; });
+    controller.api().run_for({caller}, [=, &controller] { summarize(controller, caller, /*strict=*/true, respond); });
+  });
+}
+
+void answer(control::Controller& controller, const control::Caller& caller, const std::string& path, Query query,
+            const Respond& respond) {
   control::Api& api = controller.api();
   if (path == "/api/summary") {
-    // As any other read, it waits for the store to confirm the mirror.
-    api.get_cluster({}, [&controller, respond](const absl::StatusOr<v1::Cluster>& cluster) {
-      if (!cluster.ok()) return respond([status = cluster.status()] { return refusal(status); });
-      respond([stats = controller.stats()] { return Response{.body = summary_json(stats)}; });
-    });
+    summarize(controller, caller, /*strict=*/false, respond);
   } else if (path == "/api/cordoned") {
     api.list_hosts(cordoned_hosts_request(query["cordon"], query["token"]), reply_with<v1::ListHostsResponse>(respond));
   } else if (path == "/api/unrecorded") {
@@ -199,11 +209,11 @@ WebPage::WebPage(const std::string& address, security::Trust* trust, boost::asio
                         "run `baton web`");
                   });
                 }
-                const auto call = [&controller, path = target.first, query = parse_query(target.second), respond] {
-                  answer(controller, path, query, respond);
-                };
-                boost::asio::post(io, [&controller, caller = control::Caller{request.caller}, call] {
-                  controller.api().run_for({caller}, call);
+                const control::Caller caller{request.caller};
+                const auto call = [&controller, caller, path = target.first, query = parse_query(target.second),
+                                   respond] { answer(controller, caller, path, query, respond); };
+                boost::asio::post(io, [&controller, caller, call] {
+                  controller.api().run_for({.caller = caller, .recency = {kMaxAge}}, call);
                 });
               }) {}
 

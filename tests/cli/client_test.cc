@@ -6,6 +6,8 @@
 #include <atomic>
 #include <thread>
 
+#include "tests/support/scratch.h"
+
 namespace baton::cli {
 namespace {
 
@@ -33,11 +35,14 @@ class Controller final : public v1::Baton::Service {
   std::atomic<int> calls = 0;
   // Of the last.
   std::atomic<std::chrono::system_clock::time_point> deadline;
+  std::atomic<size_t> recency_headers = 0;
 
  private:
   grpc::Status answer(const grpc::ServerContext& context) {
     ++calls;
     deadline = context.deadline();
+    recency_headers =
+        context.client_metadata().count("baton-max-age-ms") + context.client_metadata().count("baton-after");
     while (frozen_ && !context.IsCancelled()) std::this_thread::sleep_for(1ms);
     return grpc::Status::OK;
   }
@@ -46,7 +51,7 @@ class Controller final : public v1::Baton::Service {
   std::unique_ptr<grpc::Server> server_;
 };
 
-class ClientTest : public testing::Test {
+class ClientTest : public ::testing::Test {
  protected:
   // A retry's deadline is at least 2 s after that of the try before it. A hedge has the same.
   bool was_hedged() const { return well_.deadline.load() < frozen_.deadline.load() + 1s; }
@@ -67,6 +72,30 @@ TEST_F(ClientTest, ASlowReadAlsoGoesToAnotherControllerWhichIsThenAskedFirst) {
 TEST_F(ClientTest, AChangeGoesToAnotherOnlyOnceItHasBeenGivenUp) {
   client_.call(&Client::Stub::DeleteVm, v1::ChangeRequest{});
   EXPECT_FALSE(was_hedged());
+}
+
+// As with a controller of 0.3.0, which gives none.
+TEST_F(ClientTest, AfterAnAnswerWithNoTokenTheNextReadIsStrict) {
+  const testing::Scratch scratch;
+  const TokenFile file(scratch.path() / "token");
+  file.update(file.read(), "earlier");
+  Client client{{.controllers = {well_.address}}, 60s};
+  client.set_max_age(3s);
+  client.set_token_file(scratch.path() / "token");
+  client.get(&Client::Stub::GetVm, "web");
+  EXPECT_EQ(well_.recency_headers, 2);
+  client.get(&Client::Stub::GetVm, "web");
+  EXPECT_EQ(well_.recency_headers, 0);
+}
+
+TEST(TokenFile, KeepsNeitherTokenOfTwoCallsThatOverlap) {
+  const testing::Scratch scratch;
+  const TokenFile file(scratch.path() / "token");
+  const TokenFile::Content before_both = file.read();
+  file.update(before_both, "newer");
+  EXPECT_EQ(file.read().token(), "newer");
+  file.update(before_both, "older");
+  EXPECT_EQ(file.read().token(), std::nullopt);
 }
 
 }  // namespace

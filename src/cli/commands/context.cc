@@ -28,7 +28,10 @@ Client& Context::client() {
   if (access.certs.empty() && !flags.insecure) {
     throw Error(Exit::kBadInput, "--controllers needs --certs with your certificate's directory, or --insecure");
   }
-  return client_.emplace(access, flags.timeout);
+  client_.emplace(access, flags.timeout);
+  client_->set_max_age(flags.max_age);
+  if (!flags.token_file.empty()) client_->set_token_file(flags.token_file);
+  return *client_;
 }
 
 const std::string& Context::idempotency_key() {

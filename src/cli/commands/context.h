@@ -45,6 +45,8 @@ class Context {
     Duration timeout = 15s;
     // The same, if it was given.
     std::optional<Duration> longest_wait;
+    Duration max_age{};
+    std::string token_file;
     std::string idempotency_key;
     std::vector<std::string> etags;
     bool json = false;

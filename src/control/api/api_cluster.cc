@@ -284,7 +284,7 @@ void Api::create_cluster(const Caller& caller, v1::ChangeRequest request, Reply<
 
 void Api::get_cluster(v1::GetRequest request, Reply<v1::Cluster> reply) {
   if (parts_.context.store.state() != v1::Cluster::READY) return reply(parts_.cluster_view());
-  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Cluster> {
+  parts_.calls.read(request, std::move(reply), [this, request]() -> absl::StatusOr<v1::Cluster> {
     const absl::StatusOr<Duration> waited = waited_for(request, parts_.context);
     if (!waited.ok()) return waited.status();
     v1::Cluster view = parts_.cluster_view();

@@ -261,7 +261,7 @@ void Api::create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v
 }
 
 void Api::get_vm(v1::GetRequest request, Reply<v1::Vm> reply) {
-  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Vm> {
+  parts_.calls.read(request, std::move(reply), [this, request]() -> absl::StatusOr<v1::Vm> {
     const absl::StatusOr<Duration> waited = waited_for(request, parts_.context);
     if (!waited.ok()) return waited.status();
     return vm_named(parts_, request.name(), look_back(*waited, parts_.context));
@@ -269,7 +269,7 @@ void Api::get_vm(v1::GetRequest request, Reply<v1::Vm> reply) {
 }
 
 void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply) {
-  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::ListVmsResponse> {
+  parts_.calls.read(request, std::move(reply), [this, request]() -> absl::StatusOr<v1::ListVmsResponse> {
     const Fleet& fleet = parts_.context.fleet;
     v1::ListVmsResponse response;
     PageBytes bytes;

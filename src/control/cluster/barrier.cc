@@ -51,6 +51,10 @@ bool Barrier::out_of_touch(Duration longer) const {
   return fresh_as_of_ < context_.now() - kOutOfTouchAfter - longer;
 }
 
+bool Barrier::is_fresh_within(Duration age) const {
+  return !out_of_touch() && fresh_as_of_ > context_.now() - age;
+}
+
 Duration Barrier::prompt_for() const {
   return fresh_as_of_ < context_.now() - kLateAfter ? Duration::zero() : context_.now() - late_at_ + Duration{1};
 }

@@ -19,6 +19,8 @@ class Barrier : public Fleet::Listener {
   void start() { keep_in_touch(); }
   // The store has not confirmed the mirror for a few seconds and `longer`, or ever.
   bool out_of_touch(Duration longer = {}) const;
+  // The mirror holds everything that had been confirmed that long ago. Never so while out of touch.
+  bool is_fresh_within(Duration age) const;
   // For how long this controller has been keeping up; zero if it is not. The store's answers and its watch wait for the
   // same threads as hosts' messages do, so this ends with any delay that would keep a host from being heard or let in.
   Duration prompt_for() const;

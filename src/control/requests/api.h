@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "baton/v1/api.pb.h"
+#include "control/requests/recency.h"
 
 namespace baton::control {
 
@@ -24,6 +25,11 @@ struct Principal {
   // Asked once the mirror is fresh, since a controller that was behind may only then know of a revocation. By then
   // the caller may also have hung up.
   std::function<absl::Status()> check_again = absl::OkStatus;
+  // Only gets and lists heed it.
+  Recency recency;
+  // Told when the mirror has been found as fresh as the call needs. Only then may its answer carry a token, or a
+  // controller that is behind could take the caller back.
+  std::function<void()> on_fresh = [] {};
 };
 using WatchId = Id<struct WatchTag, uint64_t>;
 
@@ -38,6 +44,8 @@ class Api {
 
   // Runs `call` in the caller's turn, and so too the rest of whichever of these calls it makes. See call_queue.h.
   void run_for(Principal principal, std::function<void()> call);
+  // Stands for every change that this controller has confirmed or shown.
+  ReadToken read_token() const;
 
   void create_cluster(const Caller& caller, v1::ChangeRequest request, Reply<v1::Cluster> reply);
   void get_cluster(v1::GetRequest request, Reply<v1::Cluster> reply);

@@ -136,12 +136,34 @@ uint64_t Calls::fingerprint_of(const google::protobuf::MessageLite& message) {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
+absl::Status Calls::token_is_lost() {
+  return absl::OutOfRangeError(
+      "this store does not hold the moment that the token stands for: it has been restored or rolled back since, or "
+      "the token is another cluster's or very old. Your changes from before it may be lost; read again without it");
+}
+
+bool Calls::has_passed_through(const ReadToken& token) const {
+  cluster::StorePosition position;
+  position.set_generation(token.generation);
+  position.set_timeline(token.timeline);
+  position.set_revision(token.revision);
+  const Revision newest = std::max<Revision>(context_.store.position().revision(), context_.fleet.shown());
+  return continuity(position, context_.store.record(), newest) == Continuity::kKept;
+}
+
+bool Calls::is_recent_enough(const Recency& recency) const {
+  if (recency.max_age == 0s || !barrier_.is_fresh_within(recency.max_age)) return false;
+  return !recency.after ||
+         (recency.after->revision <= context_.fleet.caught_up() && has_passed_through(*recency.after));
+}
+
 void Calls::when_fresh(std::function<void(const absl::Status&)> then) {
   // Another controller may have the right store.
   if (context_.store.state() != v1::Cluster::READY) return then(absl::UnavailableError(context_.store.advice()));
   if (in_flight_ >= kMostInFlight) return then(overloaded("calls under way"));
   ++in_flight_;
   barrier_.await([this, principal = queue_.running_for(), then = std::move(then)](bool fresh) mutable {
+    if (fresh) principal.on_fresh();
     queue_.add(principal, [this, fresh, check_again = principal.check_again, then = std::move(then)] {
       --in_flight_;
       then(fresh ? check_again()

@@ -1,6 +1,6 @@
-// How every API call is carried out. A read waits for a fresh mirror. A change does too, and is then one transaction
-// that includes its receipt, so that it takes effect once however often it is sent. A refusal has a receipt too, so
-// that no other try of the call can take effect afterwards.
+// How every API call is carried out. A read waits for a fresh mirror, unless the mirror is as recent as its caller
+// asks. A change always does, and is then one transaction that includes its receipt, so that it takes effect once
+// however often it is sent. A refusal has a receipt too, so that no other try of the call can take effect afterwards.
 #pragma once
 
 #include <fmt/core.h>
@@ -13,6 +13,16 @@
 #include "control/requests/call_queue.h"
 
 namespace baton::control {
+
+inline bool permits_reboot(const v1::Host& host) {
+  return host.safe_to_reboot();
+}
+inline bool permits_reboot(const v1::ListHostsResponse& list) {
+  return std::ranges::any_of(list.hosts(), &v1::Host::safe_to_reboot);
+}
+inline bool permits_reboot(const google::protobuf::MessageLite& /*other*/) {
+  return false;
+}
 
 class Calls {
  public:
@@ -66,9 +76,30 @@ class Calls {
 
   void when_fresh(std::function<void(const absl::Status&)> then);
 
+  // An answer that would call a host safe to reboot is never an old one.
   template <typename Response>
   void read(Reply<Response> reply, auto answer) {
-    when_fresh([reply = std::move(reply), answer = std::move(answer)](const absl::Status& status) {
+    const Principal& principal = queue_.running_for();
+    if (is_recent_enough(principal.recency) && principal.check_again().ok()) {
+      if (absl::StatusOr<Response> response = answer(); !response.ok() || !permits_reboot(*response)) {
+        principal.on_fresh();
+        return reply(std::move(response));
+      }
+    }
+    read_strictly(std::move(reply), std::move(answer));
+  }
+  // For a request that may ask for the etag of the moment at which its caller decided on a change.
+  template <typename Response>
+  void read(const auto& request, Reply<Response> reply, auto answer) {
+    request.has_decided_at() || request.waited_ms() != 0 ? read_strictly(std::move(reply), std::move(answer))
+                                                         : read(std::move(reply), std::move(answer));
+  }
+  // Whatever age its caller allows.
+  template <typename Response>
+  void read_strictly(Reply<Response> reply, auto answer) {
+    when_fresh([this, after = queue_.running_for().recency.after, reply = std::move(reply),
+                answer = std::move(answer)](absl::Status status) {
+      if (status.ok() && after && !has_passed_through(*after)) status = token_is_lost();
       status.ok() ? reply(answer()) : reply(status);
     });
   }
@@ -107,6 +138,10 @@ class Calls {
     return message;
   }
   static uint64_t fingerprint_of(const google::protobuf::MessageLite& message);
+  static absl::Status token_is_lost();
+  // Of the store, as far as this controller knows it.
+  bool has_passed_through(const ReadToken& token) const;
+  bool is_recent_enough(const Recency& recency) const;
   void run(Request request, Plan plan, Reply<cluster::Receipt> done);
   void try_change(const std::shared_ptr<Change>& change);
   void try_waiting();

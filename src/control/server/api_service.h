@@ -30,7 +30,8 @@ class ApiService final : public v1::Baton::Service {
     const Caller caller = caller_of(call.caller().identity);
     auto step = [this, method, caller, &call, request = std::move(request)]() mutable {
       // Sent from the core thread, so that it does not wait behind a round of heartbeats.
-      Reply<Response> reply = [&call](const absl::StatusOr<Response>& result) {
+      Reply<Response> reply = [this, &call](const absl::StatusOr<Response>& result) {
+        call.offer_token(api_.read_token());
         result.ok() ? call.respond(*result) : call.fail(result.status());
       };
       // With UBSan, GCC 12 miscompiles `.*` here.

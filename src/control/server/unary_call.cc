@@ -30,16 +30,36 @@ bool UnaryCall::parse(const CoreThread& core, bool reads, const grpc::ByteBuffer
                       google::protobuf::Message& request) {
   reads_ = reads;
   absl::Status status = core.overloaded() ? overloaded("calls waiting") : absl::OkStatus();
+  if (status.ok()) status = read_headers();
   if (status.ok()) status = parse_bounded(bytes, reads ? kLargestRead : kLargestChange, request);
   if (status.ok()) status = hold(Resource::kBytes, bytes.Length() + request.SpaceUsedLong());
   if (!status.ok()) fail(status);
   return status.ok();
 }
 
+absl::Status UnaryCall::read_headers() {
+  const auto header = [this](const char* name) -> std::optional<std::string_view> {
+    const auto [first, end] = context_.client_metadata().equal_range(name);
+    if (first == end) return std::nullopt;
+    // Two values are as bad as an empty one.
+    return std::next(first) == end ? std::string_view{first->second.data(), first->second.size()} : "";
+  };
+  const absl::StatusOr<Recency> recency = parse_recency(header(kMaxAgeHeader), header(kAfterHeader));
+  if (recency.ok()) recency_ = *recency;
+  return recency.status();
+}
+
 Principal UnaryCall::while_awaited(Principal principal) const {
-  return {principal.caller, [abandoned = abandoned_, check = std::move(principal.check_again)] {
-            return *abandoned ? absl::CancelledError("the caller has hung up") : check();
-          }};
+  principal.check_again = [abandoned = abandoned_, check = std::move(principal.check_again)] {
+    return *abandoned ? absl::CancelledError("the caller has hung up") : check();
+  };
+  principal.recency = recency_;
+  principal.on_fresh = [was_fresh = was_fresh_] { *was_fresh = true; };
+  return principal;
+}
+
+void UnaryCall::offer_token(const ReadToken& token) {
+  if (*was_fresh_) context_.AddTrailingMetadata(kTokenTrailer, token.text());
 }
 
 absl::Status UnaryCall::hold(Resource resource, size_t amount) {

@@ -25,14 +25,17 @@ class UnaryCall final : public grpc::ServerBidiReactor<grpc::ByteBuffer, grpc::B
   // For the API: checks the caller's limits, and parses the request. If it returns false, the call has been answered.
   bool parse(const CoreThread& core, bool reads, const grpc::ByteBuffer& bytes, google::protobuf::Message& request);
   const Admitted& caller() const { return caller_; }
-  // Adds the check that the caller has not hung up. The result may outlive the call.
+  // Adds the check that the caller has not hung up, and what its headers ask. The result may outlive the call.
   Principal while_awaited(Principal principal) const;
+  // Does nothing unless that principal has been told that the mirror is fresh.
+  void offer_token(const ReadToken& token);
 
   // After either, the object may be gone.
   void respond(const google::protobuf::Message& response);
   void fail(const absl::Status& status) { Finish(to_grpc(status, context_)); }
 
  private:
+  absl::Status read_headers();
   absl::Status hold(Resource resource, size_t amount);
   void OnReadDone(bool ok) override;
   // gRPC would otherwise pass OnDone to another thread.
@@ -48,6 +51,9 @@ class UnaryCall final : public grpc::ServerBidiReactor<grpc::ByteBuffer, grpc::B
   Admitted caller_;
   bool reads_ = false;
   const std::shared_ptr<std::atomic<bool>> abandoned_ = std::make_shared<std::atomic<bool>>(false);
+  Recency recency_;
+  // Only the core thread uses it.
+  const std::shared_ptr<bool> was_fresh_ = std::make_shared<bool>(false);
   std::vector<Account::Hold> holds_;
 };
 
