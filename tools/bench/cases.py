@@ -211,7 +211,21 @@ FAST_HOSTS = [
 ]
 _REAL_GUESTS = _target("real-guests", _at_most(1.2, 40) | {"blackout_ms.p99": 100})
 _DEAD_HOSTS = _target("dead-hosts", {"restart_s.max": 20, "powered_off": 1}, at_least={"powered_off": 1})
-_NAMED = {case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS, _DEAD_HOSTS)}
+_CELL = _target("cell", {"recent_api_ms.p99": 20, "api_ms.p99": 50})
+_CELL_LOSES_1000 = _CELL.varied(
+    "cell-loses-1000", {"faults.0.racks": 25}, at_most={"drain_over_floor": 1.03, "restart_after_fence_s.max": 6}
+)
+CELL = [
+    _CELL,
+    _CELL_LOSES_1000,
+    _CELL_LOSES_1000.varied("cell-loses-1000-at-once", {"fence_together": True}),
+    _CELL_LOSES_1000.varied(
+        "cell-on-one-core",
+        {"controller_cores": 1},
+        at_most={"api_ms.max": 2000, "recent_api_ms.max": 2000, "sound_hosts_called_unreachable": 0},
+    ),
+]
+_NAMED = {case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS, _DEAD_HOSTS, _CELL)}
 WITHOUT_DEVICES = _REAL_GUESTS.varied("real-guests-no-devices", {"vms.0.devices": []})
 REAL_GUESTS = [_REAL_GUESTS, WITHOUT_DEVICES]
 PUBLIC = [_NAMED.get(name) or Case(name, name) for name in _public_drains()]
@@ -244,5 +258,6 @@ PARTS = {
     "devices": list(BY_DEVICES.values()),
     "rollouts": ROLLOUTS,
     "fencing": FENCING,
+    "cells": CELL,
     "linux": REAL_GUESTS,
 }

@@ -50,6 +50,7 @@ def write(results, folder):
         ("From 1 to 16 devices", cases.BY_DEVICES.values(), partial(_growth, "devices", cases.BY_DEVICES)),
         ("Rollouts", cases.ROLLOUTS, _rollouts),
         ("Dead hosts", cases.FENCING, partial(_worst_runs, cases.FENCING)),
+        ("A cell of 10,000 hosts", cases.CELL, partial(_worst_runs, cases.CELL)),
         ("Real guests, against virsh", cases.REAL_GUESTS, _real_guests),
     ):
         is_measured = any(results.contenders(case) for case in measured)

@@ -41,6 +41,7 @@ def _lines(summary):
     yield "migration", _spread(summary["migration_s"], "s")
     yield "abort", _spread(summary["abort_s"], "s")
     yield "API", _spread(summary["api_ms"], "ms")
+    yield "API, recent", _spread(summary["recent_api_ms"], "ms")
     yield "races", _say(summary, stale_acks="{} stale acknowledgments", pauses_undone="{} pauses undone")
     yield "cost", _say(summary, sent_over_state="sent {:.2f} times the state", cpu_s_per_gib="{:.2f} CPU s a GiB")
     yield "memory", _say(summary["peak_rss_mib"], agent="agent {:.0f} MiB", controller="controller {:.0f} MiB")
@@ -50,6 +51,7 @@ def _lines(summary):
     )
     yield "outage", _spread(summary["outage_after_heal_s"], "s after the heal")
     yield "restarts", _spread(summary["restart_s"], "s after the fault")
+    yield "restarts", _spread(summary["restart_after_fence_s"], "s after the fence")
     if control := summary.get("control_plane"):
         yield "controller", _spread(control["controller_cores"], "cores", "peak")
         yield "store", _spread(control["store_puts_s"], "puts a second", "peak")

@@ -240,8 +240,11 @@ class Workload:
     store_members: int = key(1, least=1)
     tls: bool = True
     fence_after_s: float = key(0, most=86400)
+    fence_together: bool = False
     api_clients: int = 0
     api_hedge_ms: float = 25
+    api_max_age_ms: int = key(0, most=3_600_000)
+    controller_cores: int = 0
     network: Network = Network()
     hosts: tuple[HostGroup, ...] = key()
     vms: tuple[VmGroup, ...] = ()

@@ -3,6 +3,7 @@
 import collections
 import operator
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from .timeline import Timeline
 
@@ -18,7 +19,15 @@ def powered_off(timeline: Timeline) -> int | None:
     return len({cut["host"] for cut in timeline.events["power_cut"]}) if timeline.workload.fence_after_s else None
 
 
-def restarts_s(timeline: Timeline) -> Iterator[float]:
+class Restart(NamedTuple):
+    """When a VM's host was struck, when its fence was seen, and when the VM ran elsewhere."""
+
+    struck: float
+    fenced: float
+    ran: float
+
+
+def restarts(timeline: Timeline) -> Iterator[Restart]:
     # By host: from the fault until the fence was seen.
     outages = collections.defaultdict(list)
     for fence in timeline.events["fenced"]:
@@ -26,9 +35,11 @@ def restarts_s(timeline: Timeline) -> Iterator[float]:
     for name, arrivals in timeline.arrivals.items() if outages else ():
         host, since = timeline.plan.vms[name].host.name, 0.0
         for arrival in arrivals:
-            struck = (began for began, fenced in outages.get(host, ()) if since < fenced and began < arrival.t)
-            if arrival.host != host and (began := min(struck, default=None)):
-                yield arrival.t - began
+            struck = (
+                (began, fenced) for began, fenced in outages.get(host, ()) if since < fenced and began < arrival.t
+            )
+            if arrival.host != host and (outage := min(struck, default=None)):
+                yield Restart(*outage, arrival.t)
             host, since = arrival.host, arrival.t
 
 

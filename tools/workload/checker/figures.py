@@ -20,6 +20,7 @@ def compute(timeline):
     busy_s = max((migration.ended for migration in completed), default=timeline.zero) - timeline.zero
     hollow_stale_acks = sum(each.report["stale_acks"] for each in timeline.reported if each.vm.hollow)
     drains = floor.scored_drains(timeline)
+    restarts = list(fencing.restarts(timeline))
     return {
         "completed": len(completed),
         "failed": dict(collections.Counter(str(migration.report["reason"]) for migration in failed)),
@@ -31,7 +32,8 @@ def compute(timeline):
         "bottleneck": forecasts.usual_bottleneck(timeline),
         "tenants_kept": _rounded(tenants.goodput_kept(timeline.events["tenants"], drains)),
         "attempts_lost": _attempts_lost(timeline),
-        "restart_s": _spread(fencing.restarts_s(timeline)),
+        "restart_s": _spread(restart.ran - restart.struck for restart in restarts),
+        "restart_after_fence_s": _spread(max(restart.ran - restart.fenced, 0) for restart in restarts),
         "powered_off": fencing.powered_off(timeline),
         **rollouts.figures(timeline),
         "blackout_ms": _spread(real_guests.blackouts_ms(timeline)),
@@ -45,7 +47,8 @@ def compute(timeline):
         "migration_s": _spread(migration.took_s for migration in completed),
         "abort_s": _spread(migration.took_s for migration in failed),
         "outage_after_heal_s": _spread(_outages_after_heal(timeline)),
-        "api_ms": _spread(_api_latencies(timeline)),
+        "api_ms": _spread(_api_latencies(timeline, recent=False)),
+        "recent_api_ms": _spread(_api_latencies(timeline, recent=True)),
         "stale_acks": sum(not ack["accepted"] for ack in timeline.events["ack"]) + hollow_stale_acks,
         "faults": len(timeline.faults),
         "faults_missed": len(timeline.events["missed"]),
@@ -137,10 +140,11 @@ def _outages(timeline):
                 yield down, (before["host"], destinations.get(id(before), run["host"])), run
 
 
-def _api_latencies(timeline):
+def _api_latencies(timeline, recent: bool):
     """Those of the workload's api_clients, if it has any; else the operator's own."""
     client = "reader" if timeline.workload.api_clients else "operator"
-    return (ms for calls in timeline.events["api_calls"] if calls["client"] == client for ms in calls["ms"])
+    of_client = (calls for calls in timeline.events["api_calls"] if calls["client"] == client)
+    return (ms for calls in of_client if calls.get("recent", False) == recent for ms in calls["ms"])
 
 
 def _cost(timeline, completed):

@@ -1,7 +1,7 @@
 """The workload's `api_clients`: each makes 10 get and list calls a second on its own connections, Zipf over VMs.
 
 A call is sent when it is due, whether or not the last has been answered, and its time counts from then. So a stall
-shows in every call that it holds up.
+shows in every call that it holds up. With `api_max_age_ms`, every other client takes answers that are up to so old.
 """
 
 import asyncio
@@ -32,6 +32,7 @@ async def start(fleet):
         "endpoints": fleet.controller_endpoints,
         "credentials": fleet.operator_credentials,
         "hedge_s": plan.workload.api_hedge_ms / 1000,
+        "max_age_ms": plan.workload.api_max_age_ms,
         "history_path": fleet.paths.history,
     }
     return [await Worker.start(__name__, clients=list(clients[i::count]), **settings) for i in range(count)]
@@ -66,17 +67,23 @@ async def _client(finishing, api, calls, history, due, hedge_s):
         while not await sleep_unless(finishing, due - time.monotonic()):
             tasks.create_task(call(*next(calls), due))
             due += 1 / _CALLS_S
-    history.record("api_calls", client="reader", due=[t for t, _ in answered], ms=[ms for _, ms in answered])
+    history.record(
+        "api_calls",
+        client="reader",
+        due=[t for t, _ in answered],
+        ms=[ms for _, ms in answered],
+        recent=bool(api.headers),
+    )
     await api.close()
 
 
-async def _main(finishing, clients, vms, seed, endpoints, credentials, history_path, hedge_s):
+async def _main(finishing, clients, vms, seed, endpoints, credentials, history_path, hedge_s, max_age_ms):
     history = History(history_path)
     popularity = list(itertools.accumulate(zipf_weights(len(vms), 1)))
     async with asyncio.TaskGroup() as tasks:
         for number in clients:
             draws = random.Random(f"{seed} api client {number}")
-            api = Api(endpoints, credentials, first=number)
+            api = Api(endpoints, credentials, first=number, max_age_ms=max_age_ms if number % 2 else 0)
             first_due = time.monotonic() + draws.random() / _CALLS_S
             tasks.create_task(_client(finishing, api, _calls(draws, vms, popularity), history, first_due, hedge_s))
 

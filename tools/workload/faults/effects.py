@@ -13,7 +13,7 @@ from ..history import History
 from ..messages import pb
 from ..observers.tracker import Tracker
 from . import replacements
-from .fences import await_fences
+from .fences import await_fences, fence_together
 
 _FENCES_AT_ONCE = 16
 
@@ -182,8 +182,11 @@ class Destroy(EmptyDisk):
 
     async def undo(self):
         """Its nodes stay held, and so start again only if they are replaced."""
-        calling = asyncio.Semaphore(_FENCES_AT_ONCE)
-        await asyncio.gather(*(self._fence(name, calling) for name in self._unfenced))
+        if self._around.fleet.plan.workload.fence_together:
+            await fence_together(self._around.api, self._around.history, self._unfenced)
+        else:
+            calling = asyncio.Semaphore(_FENCES_AT_ONCE)
+            await asyncio.gather(*(self._fence(name, calling) for name in self._unfenced))
         for node in self._shot.nodes:
             if node.role != "host":
                 node.written_off = True
