@@ -75,6 +75,8 @@ def _check(plan, arguments):
 def _keys_for_one_machine(plan: Plan) -> Iterator[str]:
     workload = plan.workload
     yield from (f"network.{key}" for key in _EMULATED_NETWORK_KEYS if getattr(workload.network, key))
+    if workload.storage.is_slow:
+        yield "storage"
     if any(host.group.link_mbit for host in plan.real_hosts):
         yield "hosts.link_mbit, unless they are hollow,"
     if workload.fence_after_s and plan.real_hosts:
