@@ -100,10 +100,9 @@ class Planner : public Fleet::Listener {
   std::set<std::pair<int32_t, std::string>> lost_;
   Queue pressing_;
   Queue routine_;
-  // The writes to fenced hosts' VMs have a window of their own, so that they take no drain's share of the store. Those
-  // VMs are down, so theirs may slow the store more.
-  StartWindow window_{200ms};
-  StartWindow restart_window_{400ms};
+  // The writes to fenced hosts' VMs have a window of their own, so that they take no drain's share of the store.
+  StartWindow window_;
+  StartWindow restart_window_;
   Names restarting_;
   std::map<std::string, Alarm> revisits_;
   // VMs with a write in flight, and those of them whose migration leaves the queue by it, with its source.

@@ -12,14 +12,11 @@ namespace baton::control {
 
 class StartWindow {
  public:
-  // An answer that comes within `prompt` lets it grow.
-  explicit StartWindow(Duration prompt) : prompt_(prompt) {}
-
   size_t size(Time now) const { return now < measured_at_ + kForgottenAfter ? size_ : kSmallest; }
 
   // Of a write that was the last of `in_flight` when it was sent. While answers are prompt, each round trip doubles it.
   void on_answer(Time now, Duration took, size_t in_flight) {
-    const bool prompt = took < prompt_;
+    const bool prompt = took < kPrompt;
     if (prompt && 2 * in_flight < size(now)) return;
     size_ = std::max(kSmallest, prompt ? 2 * in_flight : std::min(size(now), in_flight / 2));
     measured_at_ = now;
@@ -27,9 +24,9 @@ class StartWindow {
 
  private:
   static constexpr size_t kSmallest = 128;
+  static constexpr Duration kPrompt = 200ms;
   static constexpr Duration kForgottenAfter = 1s;
 
-  const Duration prompt_;
   size_t size_ = kSmallest;
   Time measured_at_ = Time::min();
 };
