@@ -64,7 +64,7 @@ But it passes the limit of 3 GiB. An operator gets it by setting the machine's h
 
 ### The planner's thread
 
-Shares of a full thread, from one profile each with 5,000 sources:
+Shares of a full thread, from one profile each with 5,000 sources. That way of looking for redirections has since been removed.
 
 | | Before | After |
 | --- | --- | --- |
@@ -81,8 +81,8 @@ The takeovers hardly show. The rest come in bursts of a second or two, whose cau
 ## What breaks next
 
 1. **Reads wait behind bursts of writes.** The zone's median was 12 ms while little finished, 50 to 70 during the drain, and 1,000 while 10,000 VMs restarted beside a backup. etcd then used about 2.5 cores.
-   We suspect that hedging makes it worse, since a slow read is asked of more controllers. Reads that may be a few seconds old would avoid this and elections too. After that, cells.
-2. **Restarts hold a drain up.** For 30 s it started almost nothing, and fell to 1,900 migrations. Even alone it starts only 300 to 500 a second.
+   We suspect that hedging makes it worse, since a slow read is asked of more controllers. [Reads that may be a few seconds old](recent-reads.md) now avoid this, and elections too. After that, cells.
+2. **Restarts hold a drain up.** For 30 s it started almost nothing, and fell to 1,900 migrations. Even alone it starts only 300 to 500 a second. Restarts have since been given [a window of their own](vms-that-are-down.md#restarts-and-drains).
 3. **A controller needs 17 to 45 s to read the store**, and one whose connection breaks twice in a moment reads it all again. Watching again from its last revision would do.
 4. **A member of the store takes three minutes to serve again.**
 5. **Walks that remain:** the start and end of a rollout, a change of the fastest declared link, and a dry run whose destinations are all declared and slower than a source, or whose sources are not declared.
