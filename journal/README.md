@@ -29,6 +29,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [baseline](baseline.md): the commit that later ones are measured against
 - [leaving-congestion-to-the-kernel](leaving-congestion-to-the-kernel.md): the present transport, one window of rate times round trip, against four others
 - [where-a-full-drain-loses-time](where-a-full-drain-loses-time.md): the start, the middle and the end of `drain-2000`, and what did not speed it up
+- [keeping-sources-apart](keeping-sources-apart.md): why a source fills one destination after another
+- [the-tail-of-a-drain](the-tail-of-a-drain.md): slow devices' state before memory, a path that stayed slow for good, and long paths that lose packets
 - [repeated-chunks](repeated-chunks.md): which copy of a stalled chunk counts
 - [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue, against paced rates
 - [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic
@@ -112,6 +114,9 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [a-busy-controller](a-busy-controller.md): walks, a mirror that fell behind, one hot key, and what an overloaded controller does
 - [standby-streams](standby-streams.md): a takeover with no handshakes, hedged reads, and a controller's start
 - [a-fleet-at-its-peak](a-fleet-at-its-peak.md): who hears hosts' traffic, who is let in first, and what breaks next; [sizing-runs](sizing-runs.md) has the earlier runs
+- [vms-that-are-down](vms-that-are-down.md): work that follows what has changed, and restarts beside a drain
+- [recent-reads](recent-reads.md): reads that skip the store, and what their token must name
+- [a-whole-zone](a-whole-zone.md): 100,000 hosts on 25 machines, what broke, and listing the store in slices
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
 - [many-machines](many-machines.md): runs on 52, and what a real network does to short queues
 - [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)

@@ -82,6 +82,7 @@ class HostGroup:
     racks: int = key(1, least=1)
     link_mbit: float = 0
     vm_slots: int = 64
+    cores: int = 0
     memory_gib: float = 0
     device_slots: int = 0
     protocol: str = key("reusable", one_of=("reusable", "legacy"))
@@ -141,6 +142,7 @@ class VmGroup:
     memory_mib: float = key(64, above=0)
     size_spread: float = key(1.0, least=1)
     zero_fraction: float = key(0.0, most=1)
+    text_fraction: float = key(0.0, most=1)
     dirty_mib_s: float = 0.0
     hot_fraction: float = key(0.1, most=1)
     page_skew: float = 0.0
@@ -250,8 +252,11 @@ class Workload:
     store_members: int = key(1, least=1)
     tls: bool = True
     fence_after_s: float = key(0, most=86400)
+    fence_together: bool = False
     api_clients: int = 0
     api_hedge_ms: float = 25
+    api_max_age_ms: int = key(0, most=3_600_000)
+    controller_cores: int = 0
     network: Network = Network()
     storage: Storage = Storage()
     hosts: tuple[HostGroup, ...] = key()
