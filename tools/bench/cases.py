@@ -231,11 +231,19 @@ _NAMED = {
 }
 WITHOUT_DEVICES = _REAL_GUESTS.varied("real-guests-no-devices", {"vms.0.devices": []})
 _ONE_CORE = _TYPICAL_GUESTS.varied("typical-guests-1-core", {"hosts.old.cores": 1, "hosts.new.cores": 1}, at_most={})
-REAL_GUESTS = [_REAL_GUESTS, WITHOUT_DEVICES, _TYPICAL_GUESTS, _ONE_CORE]
+# It should also take half of virsh's time, for half its CPU.
+_ONE_REAL_GUEST = _target("one-real-guest", {"pause_ms.max": 30})
+_ONE_REAL_GUEST_AFAR = _ONE_REAL_GUEST.varied(
+    "one-real-guest-2ms",
+    _network(rtt_ms=2) | {"hosts.old.link_mbit": 25_000, "hosts.new.link_mbit": 25_000},
+    at_most=_at_most(1.2),
+)
+REAL_GUESTS = [_REAL_GUESTS, WITHOUT_DEVICES, _TYPICAL_GUESTS, _ONE_CORE, _ONE_REAL_GUEST, _ONE_REAL_GUEST_AFAR]
 # For `scripts/workload --virsh`, by case (journal/against-virsh.md, journal/compression.md).
 VIRSH_TUNINGS = {
     # Its shortest drain, and its shortest blackout.
     WITHOUT_DEVICES.name: ("6,1,30", "1,1,30"),
+    _ONE_REAL_GUEST.name: ("1,16,300",),
     _TYPICAL_GUESTS.name: ("3,4,300,1",),
     _ONE_CORE.name: ("3,2,300,1", "3,1,300"),
 }
