@@ -1,0 +1,49 @@
+# A real guest's memory: QEMU names the dirty pages, and Baton sends them
+
+## The problem
+
+A real guest went as one stream through four single threads in a row: the source's QEMU, both `baton-qemu`, and the destination's QEMU. Each used about 3 CPU s for 8 GiB, led by
+socket copies, wake-ups and hashing, so no window could get it much under 3 s. `one-real-guest.toml` took 17.8 and 18.6 s, and `virsh` with 16 channels 3.1 and 4.1.
+
+## The two designs
+
+Both were built as a throwaway relay between two QEMU 10.0.2 under emulation, with TLS and a digest. The relay is `tools/prototypes/multifd_relay.cc`, in the commit before the one that removes it.
+One guest of 8 GiB, full and incompressible, on loopback with OpenSSL 3.6; a shared 32-core machine, at a load of 14 to 34.
+
+| | Seconds | CPU s a GiB | Pause, ms | Seconds at a round trip of 2 ms |
+| --- | --- | --- | --- | --- |
+| One stream | 4.7, 5.1, 5.1 | 2.9 | 10 to 12 | 11.7, 13.7, 16.6 |
+| QEMU's best with TLS | 1.36, 1.43, 1.37 | 3.6 | 5 to 10 | 3.0, 4.7, 5.5 |
+| **Carry** 16 multifd channels as opaque streams | 0.95, 0.97, 0.82 | 2.0 | 20 to 22 | 2.7, 3.1, 2.9 |
+| **Index**: QEMU names pages, and they go from shared memory | 0.56, 0.57, 0.62 | 1.2 | 7 to 11 | 4.4, 3.0, 3.7 |
+
+The index is kept. It takes 0.6 of the time and CPU, since no page passes through a Unix socket. Its pages also take the path of a simulated VM's, so rounds, hot pages going last, resumed
+transfers and compression serve both. Carrying would have needed 17 windows for each guest, and would have left the rounds to QEMU. It needs no shared memory, though, which has the costs listed below.
+At 2 ms the prototype showed no lead for the index; it gave each connection a fixed share of the pages, which Baton's scheduler does not.
+
+`x-ignore-shared` was not an option. It takes the block out of QEMU's bitmap, so writes by DMA would go unseen.
+
+## What was decided on the way
+
+All that is said of QEMU here was read in its source, at 10.0.2.
+
+- **A preloaded library drops the payload.** Reading and discarding it cost QEMU 0.35 CPU s a GiB and filled the file's holes; a seccomp notification cost 0.12; the library 0.06 to 0.10.
+  It also stands in for `socket` and `connect`, since multifd takes no descriptor and the confinement allows neither. It is embedded in `baton-qemu`, so there is no file to package or to mismatch.
+- **The destination's QEMU has no multifd.** All channels are framed into one socket, so their order is known. The firmware's pages are put back into the main stream, in place of the flag that follows
+  a sync. So there is still one stream, and a destination can start its QEMU before it knows how the memory will come.
+- **QEMU is parked by a permit**, after each sync, where it does not hold its big lock. A full socket no longer parks it, since it writes next to nothing.
+- **The library never fails a channel's write.** If one channel fails during a sync, another's thread can exit without posting the semaphore that the migration's thread waits for.
+- **The first round grows as pages are named.** Naming 8 GiB takes about as long as sending it, so waiting for the list would have doubled the time.
+- **The source hashes in `baton-qemu`, after the naming**, and not as the agent sends. That is a second read of the memory, but it keeps the check end to end, and it finds the pages of zeros.
+- **Holes are read, not skipped.** The plan was `SEEK_DATA`. But it takes a page that is not up to date for a hole, and a page looks so while the kernel migrates it, or before Linux 6.4 collapses it.
+  Both ends would then agree on zeros. That is from knowledge of the kernel, and was not reproduced. `pread` waits for the page, and allocates nothing.
+- **Devices load only after `Finish`.** A first idea released them as soon as the pages' digest matched. But it can match while an older copy of a page, and then a newer, are still on their way.
+- **Free page reporting changes a page without dirtying it**, so the hash and the copy could differ. The library makes QEMU's hole punching do nothing while it migrates.
+- **Guest memory is a file apart** from the bitmaps and windows. A guest that had taken over its QEMU could otherwise corrupt what the agent indexes by.
+
+## What shared memory costs
+
+- Most hosts give it no huge pages as it is touched. A thread collapses each 2 MiB once seven eighths of it are in use.
+- KSM does not merge it.
+- QEMU's own stream reads every page, on both hosts, and a read allocates shared memory. So in a move to or from 0.3.0 the newer host allocates the guest's whole memory, which it had to have free anyway.
+  A guest that has arrived so gives the zeros back with its next move.
