@@ -100,8 +100,10 @@ using Label = std::pair<std::string, std::string>;
 Label take_label(absl::string_view& rest) {
   std::optional<absl::string_view> key = take_quoted(rest);
   if (const size_t equals = key ? key->find('=') : absl::string_view::npos; equals != absl::string_view::npos) {
-    return {std::string(without_separators(key->substr(0, equals))),
-            std::string(without_separators(key->substr(equals + 1)))};
+    const absl::string_view value = key->substr(equals + 1);
+    if (length_of_value(value) < value.size())
+      throw std::invalid_argument("could be one label or several; put the quotes around each label, or around a value");
+    return {std::string(without_separators(key->substr(0, equals))), std::string(without_separators(value))};
   }
   const size_t equals = rest.find('=');
   const absl::string_view before = without_separators(rest.substr(0, equals));

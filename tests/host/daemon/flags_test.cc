@@ -86,6 +86,7 @@ TEST(HostFlags, LeaveTheQuotesAroundALabelOut) {
                                    Pair("rail", "19\"")));
   expect_refusal(R"(--insecure --label `pool="batch`)", "a quote that is not closed");
   expect_refusal("--insecure --label pool=\u201cbatch\u201d", "curly quotes");
+  expect_refusal(R"(--insecure --label `"a=1,b=2"`)", "one label or several");
   expect_refusal(R"(--insecure --label `pool="bat"ch`)", "is not KEY=VALUE");
 }
 
