@@ -73,7 +73,10 @@ bool Convergence::advance(const Situation& situation, bool armed, bool may_pause
   }
   gaps_.observe(situation, may_pause);
   if (gaps_.missed_one()) rounds_.on_gap_missed();
-  const bool converged = rounds_.advance(situation, demand, actions);
+  // If a device's batches pile up, the first round never lands, and the pause only grows longer.
+  const bool cannot_land = first_round_out_ && situation.flow.round == 1 && !situation.flow.round_landed &&
+                           situation.devices.batches_pile_up();
+  const bool converged = rounds_.advance(situation, demand, actions) || (cannot_land && situation.can_wait_in_pause());
   const bool heavy = situation.flow.round_sent &&
                      (situation.is_heavy(rounds_.irreducible(situation)) || queues_are_in_the_way(situation));
   // What is left is lightest just after a round. Giving its reservation up then could lose it for good.

@@ -190,6 +190,11 @@ std::vector<uint32_t> DeviceWatch::waiting() const {
   return those([](const Device& device) { return device.waiting(); });
 }
 
+bool DeviceWatch::batches_pile_up() const {
+  return std::ranges::any_of(
+      devices_, [](const Device& device) { return count_batches(device.loading) + (device.declared ? 1 : 0) > 1; });
+}
+
 std::vector<uint32_t> DeviceWatch::unbelievable() const {
   return those([](const Device& device) { return !device.believable; });
 }

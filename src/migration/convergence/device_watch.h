@@ -91,6 +91,8 @@ class DeviceWatch {
 
   // Devices whose initial state is not all loaded; whose last query failed; that have regrown since then.
   std::vector<uint32_t> waiting() const;
+  // A device has regrown before its last batch was loaded.
+  bool batches_pile_up() const;
   std::vector<uint32_t> unbelievable() const;
   std::vector<uint32_t> regrown_since(Time time) const;
   // Until all declared initial state is loaded, sending aside. Empty while a device has never loaded any.

@@ -49,7 +49,8 @@ void Reserver::advance(const Situation& situation, const Need& need, Demand& dem
   // Whether the pause could ever fit is worth knowing early. Otherwise, only ask when the gate could open.
   const std::optional<Duration> wait = situation.devices.expected_wait(situation.now);
   const bool gap_is_near = need.gaps_are_short && wait && *wait <= kShortestWait;
-  const bool timely = situation.devices.waiting().empty() || gap_is_near || !situation.could_fit(pause_rate(situation));
+  const bool timely = situation.devices.waiting().empty() || gap_is_near || situation.can_wait_in_pause() ||
+                      !situation.could_fit(pause_rate(situation));
   const bool kept =
       demand.reservation_ticket != 0 && (need.sending || (need.for_pause && situation.answers_are_near()));
   const bool wanted = need.for_rounds || (need.for_pause && timely) || kept;

@@ -128,6 +128,12 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   const Round round = *std::exchange(round_, std::nullopt);
   landed_at_ = situation.now;
   left_after_round_ = situation.copyable();
+  // A live migration has already given this guest the whole link, in vain. Only a pause that is too long calls for
+  // that.
+  if (situation.limits.long_pause && situation.fits()) {
+    shrinking_ = left_after_round_.real() < 0.75 * (situation.flow.sent - round.sent_before).real();
+    return;
+  }
   // The first round waits its turn behind other VMs, so its length and its yield mean nothing.
   if (situation.flow.round == 1) return;
   last_round_took_ = situation.now - round.began;

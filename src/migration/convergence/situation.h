@@ -24,6 +24,8 @@ struct Limits {
   Duration allowance = Duration::max();
   // The operator allows throttling, but the guest has lost too much for any more. `max_throttle_percent` is then 0.
   bool throttle_is_spent = false;
+  // The budget is for one long pause, which may include the wait for the devices' answers.
+  bool long_pause = false;
 
   // The rest is kept for a whole pause, and a little for pauses that are undone.
   Duration allowance_for_throttling() const { return allowance - pause_budget - pause_budget / 3; }
@@ -105,7 +107,12 @@ struct Situation {
   // Memory that is sent now will not have to wait long for the devices.
   bool answers_are_near() const {
     const std::optional<Duration> wait = devices.expected_wait(now);
-    return wait && *wait <= 3 * time_to_send(copyable()) + 200ms;
+    return (wait && *wait <= 3 * time_to_send(copyable()) + 200ms) || can_wait_in_pause();
+  }
+  // A device that has stopped cannot regrow, so this needs no gap. It allows for one more regrowth as the pause begins.
+  bool can_wait_in_pause() const {
+    const std::optional<Duration> wait = limits.long_pause ? devices.expected_wait(now) : std::nullopt;
+    return wait && fits(predicted_pause() + *wait + devices.longest_regrowth_load() + flow.round_trip);
   }
 
   // A livelock must be reported within half the deadline, and a storm that passes before then is not one.

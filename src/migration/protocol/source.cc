@@ -349,6 +349,8 @@ void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions
   shortest_deadline_ = std::min(shortest_deadline_, limits_.deadline);
   if (stage_ >= Stage::kPausing) limits_.pause_budget = budget_in_hand;
   limits_.wary = undone_earlier_ > 0;
+  // A host that knows only the one-time acknowledgment cannot tell which regrowths an answer covers.
+  limits_.long_pause = attempt.long_pause() && host_.spec.protocol() != v1::PROTOCOL_LEGACY;
   lost_by_record_ = from_us(attempt.earlier().guest_lost_us());
   limits_.lost_earlier = std::max(lost_by_record_, lost_by_process_);
   if (limits_.max_throttle_percent > 0 &&

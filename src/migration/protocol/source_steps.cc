@@ -1,5 +1,5 @@
 // What a source does of its own accord in each stage. The gate is here: it is checked in precopy(), before the
-// guest is paused, and in check_again(), once no device can regrow.
+// guest is paused, and in check_again(), once no device can regrow. A long pause may leave out the first check.
 #include <fmt/core.h>
 
 #include "base/check.h"
@@ -208,8 +208,9 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
       converged || convergence_.awaits_arming() || (nearly_sent && devices_.expected_wait(situation.now).has_value());
 
   const bool all_else_ready = converged && may_pause;
-  if (all_else_ready && devices_.waiting().empty()) readiness_->on_all_else_ready(actions);
-  const bool gate_open = all_else_ready && readiness_->open();
+  const bool will_wait = situation.can_wait_in_pause() && devices_.unbelievable().empty();
+  if (all_else_ready && devices_.waiting().empty() && !will_wait) readiness_->on_all_else_ready(actions);
+  const bool gate_open = all_else_ready && (readiness_->open() || will_wait);
   const bool waits_for_link = flow_.held_back && flow_.round == 1 && demand_.reservation_ticket == 0;
   const bool waits_for_first_load = !devices_.expected_wait(situation.now) && flow_.round_landed;
   // A throttle's lease must be renewed at every tick.
@@ -339,7 +340,7 @@ void Source::pause(const Situation& situation, Actions& actions) {
 // It is undone then, provided that there is time for another attempt.
 Duration Source::margin_for_a_stall(const Situation& situation) const {
   const bool can_repeat = situation.age + 2 * flow_.ordinary_rate.time_for(state_size_) < situation.half_time();
-  if (!can_repeat || pauses_undone() >= kUndoneBeforeNoMargin) return {};
+  if (!can_repeat || limits_.long_pause || pauses_undone() >= kUndoneBeforeNoMargin) return {};
   const Duration spare = scaled(limits_.pause_budget, 0.8) - 4 * pause_without_stalls(situation, lateness());
   // Hosts that are known to be late may well stall twice more.
   const Duration most = limits_.pause_budget / 3 + std::min(stall(), limits_.pause_budget / kLatenessesInABudget);
@@ -376,6 +377,7 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
       situation.now - paused_at_ + pause_without_stalls(situation, lateness()) - devices_.stop_time();
   // The first check left a fifth of the budget spare. Some of that may go now, rather than the whole pause.
   const bool fits = situation.fits(scaled(pause, 0.96) + margin_) && devices_.unbelievable().empty();
+  if (limits_.long_pause && devices_.waiting().empty()) readiness_->on_all_else_ready(actions);
   if (fits && readiness_->open()) {
     stage_ = Stage::kStopping;
     stopped_.reset();
@@ -390,8 +392,10 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
 
   const std::optional<Duration> wait = devices_.expected_wait(situation.now);
   const bool may_wait = readiness_->dialect() == Dialect::kReusable && pauses_undone() >= kUndoneBeforeWaiting;
-  // A wait is chosen, so it leaves more of the budget to a host that is slow to run.
-  if (fits && may_wait && wait && situation.fits(scaled(pause + *wait + flow_.round_trip, 1.25))) {
+  // A wait is chosen, so it leaves more of the budget to a host that is slow to run. A long pause has no other choice.
+  const double caution = limits_.long_pause ? 0.9 : 1.25;
+  if (fits && (may_wait || limits_.long_pause) && wait &&
+      situation.fits(scaled(pause + *wait + flow_.round_trip, caution))) {
     if (!std::exchange(waited_in_pause_, true)) actions.note("waited_in_pause");
     return situation.now + host_.tick / 8;
   }
