@@ -188,6 +188,8 @@ void Metrics::on_migration_finished(const v1::Migration& migration) {
   completed_.Increment();
   // A source that died before it reported leaves no figures.
   if (tally.pause_us() == 0) return;
+  // It would hide what live migrations do. The guest's loss has it.
+  if (migration.method() == v1::METHOD_LONG_PAUSE) return;
   pause_.Observe(to_seconds(pause));
   if (tally.predicted_pause_us() == 0) return;
   prediction_error_.Observe(to_seconds(pause) / to_seconds(from_us(tally.predicted_pause_us())));

@@ -30,7 +30,7 @@ class VmLoop final : private handover::Backend {
   bool starting() const override;
   handover::Sender& sender() override;
   const v1::VmSpec& spec() const override { return machine_->spec(); }
-  void on_shut_down() override { machine_->shut_down(); }
+  void on_power_button(bool pressed) override { machine_->keep_pressing_power_button(pressed); }
 
   void serve();
   void sleep();

@@ -6,7 +6,7 @@ baton_test(control_test
           clock_test.cc cordon_test.cc drain_forecast_test.cc drain_test.cc fleet_test.cc
           late_request_test.cc lost_store_test.cc migration_test.cc node.cc pacing_test.cc placement_test.cc puppet_host.cc
           redirection_test.cc restore_test.cc rig.cc rollout_test.cc shard_test.cc
-          fleet_limit_test.cc policy_test.cc short_room_test.cc
+          fleet_limit_test.cc last_resort_test.cc policy_test.cc short_room_test.cc
           selection_test.cc status_test.cc voters_test.cc
           overload_test.cc undecidable_test.cc work_test.cc
           placement/host_failures_test.cc placement/levels_test.cc placement/packing_test.cc placement/resources_test.cc

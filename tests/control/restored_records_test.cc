@@ -19,12 +19,12 @@ using cluster::VmRecord;
 // The planner ends the migration without acting on it.
 constexpr char kKept[] = R"(
   name: 'vm' id: 7 spec { memory_bytes: 4096 } policy { priority: 1 } notice_from: 1 adoption: 1 deleting: true
-  migration: 'm' journal_branch: 2)";
+  migration: 'm' journal_branch: 2 restart_allowed_at: 1)";
 // These are about one process, attempt or host, and may be about another than the present one.
 constexpr char kDropped[] = R"(
   attempt { number: 3 } leftovers { host: 'b' } fallback: 'c' start_failures { host: 'a' } missing_in: 1 chosen_host: 'a'
   newly_placed: true doubted_after: 1 power: OFF restart_epoch: 5 restart_elsewhere: true restart_host: 'd'
-  started_from: 'boot' arrival_levels { needed { key: 'mtu' value: 1500 } })";
+  shutdown_epoch: 4 started_from: 'boot' arrival_levels { needed { key: 'mtu' value: 1500 } })";
 // These then come from the copy, its host or the store's present position.
 constexpr char kReplaced[] = R"(
   owner: 'a' epoch: 9 first_epoch: 8 epoch_run: 1 running_run: 1 last_attempt: 3 ending { never_granted: true }

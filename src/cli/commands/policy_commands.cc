@@ -21,6 +21,9 @@ const std::map<std::string, std::string> kFields = {
     {"priority", "priority"},
     {"notice", "notice_ms"},
     {"window", "window"},
+    {"when-stuck", "when_stuck"},
+    {"longest-pause", "longest_pause_ms"},
+    {"restart-notice", "restart_notice_ms"},
 };
 
 uint32_t minute_of_week(const std::string& text) {
@@ -53,6 +56,28 @@ void add_window_flags(CLI::App& command, v1::VmPolicy& policy) {
                                "--window", set_start, "Begin planned moves only from this time each week, in UTC")
                            ->type_name("'DAY HH:MM'");
   start->needs(add_duration(command, "--window-length", set_length, "And for this long")->needs(start));
+}
+
+void add_last_resort_flags(CLI::App& command, v1::VmPolicy& policy) {
+  const auto set_when_stuck = [&](const std::string& what) {
+    policy.set_when_stuck(what == "pause"     ? v1::VmPolicy::PAUSE
+                          : what == "restart" ? v1::VmPolicy::RESTART
+                                              : v1::VmPolicy::WAIT);
+  };
+  command
+      .add_option_function<std::string>(
+          "--when-stuck", set_when_stuck,
+          "If a drain cannot move it live: wait (the default), pause for longer, or restart on another host")
+      ->transform(CLI::IsMember({"wait", "pause", "restart"}, CLI::ignore_case))
+      ->type_name("WHAT");
+  add_duration(
+      command, "--longest-pause",
+      [&](Duration limit) { policy.set_longest_pause_ms(whole_ms("--longest-pause", limit, 10min)); },
+      "The limit of such a pause");
+  add_duration(
+      command, "--restart-notice",
+      [&](Duration notice) { policy.set_restart_notice_ms(whole_ms("--restart-notice", notice, 30 * 24h)); },
+      "Show such a restart for this long before the shutdown");
 }
 
 struct SetArguments {
@@ -124,6 +149,7 @@ void add_policy_flags(CLI::App& command, v1::VmPolicy& policy) {
       command, "--notice", [&](Duration notice) { policy.set_notice_ms(whole_ms("--notice", notice, 30 * 24h)); },
       "Show a planned move for this long before it begins");
   add_window_flags(command, policy);
+  add_last_resort_flags(command, policy);
 }
 
 void add_overrides(CLI::App& command, const std::function<v1::Overrides*()>& overrides) {
@@ -136,10 +162,11 @@ void add_overrides(CLI::App& command, const std::function<v1::Overrides*()>& ove
 }
 
 void add_vm_set_command(CLI::App& vm, Context& context) {
-  CLI::App& command = add_command(vm, "set", "Change what VMs ask of every move",
-                                  {"baton vm set db-0 db-1 db-2 --group db --spread racks --pause-budget 50ms",
-                                   "baton vm set web-0 --notice 24h --window 'Sat 02:00' --window-length 4h",
-                                   "baton vm set web-0 --clear notice,window"});
+  CLI::App& command = add_command(
+      vm, "set", "Change what VMs ask of every move",
+      {"baton vm set db-0 db-1 db-2 --group db --spread racks --pause-budget 50ms",
+       "baton vm set web-0 --notice 24h --window 'Sat 02:00' --window-length 4h",
+       "baton vm set trainer-0 --when-stuck pause --longest-pause 30s", "baton vm set web-0 --clear notice,window"});
   auto& arguments =
       on_run<SetArguments>(command, [&](const SetArguments& given) { set_policies(context, command, given); });
   settings::add_list(command, "VM", arguments.names, "Their names", settings::problem_with_name)

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "base/units.h"
+#include "cli/output/table.h"
+#include "cli/output/views.h"
 
 namespace baton::cli {
 namespace {
@@ -34,7 +36,27 @@ std::string summary(const v1::VmPolicy& policy) {
     parts.push_back(
         fmt::format("window {} to {} UTC", time_of_week(start), time_of_week(start + policy.window().minutes())));
   }
+  if (policy.when_stuck() == v1::VmPolicy::PAUSE)
+    parts.push_back("if stuck, a pause of up to " + to_string(from_ms(policy.longest_pause_ms())));
+  if (policy.when_stuck() == v1::VmPolicy::RESTART) {
+    const uint64_t notice_ms = policy.restart_notice_ms();
+    parts.push_back("if stuck, a restart" + (notice_ms == 0 ? "" : " with notice of " + to_string(from_ms(notice_ms))));
+  }
   return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string summary(v1::MoveMethod method) {
+  return method == v1::METHOD_LONG_PAUSE ? "long pause" : method == v1::METHOD_RESTART ? "restart" : "";
+}
+
+std::string last_resorts_of(const google::protobuf::RepeatedPtrField<v1::LastResort>& needed, uint32_t others) {
+  Table table({"VM", "HOST", "NEEDS", "REASON", "DETAIL"});
+  for (const v1::LastResort& each : needed)
+    table.add({each.vm(), each.host(), summary(each.method()), word(each.failure().reason()), each.failure().detail()});
+  std::string text = needed.empty() ? "" : "\n" + table.text();
+  if (others == 0) return text;
+  return fmt::format("{}{} would get a long pause or a restart only if a live migration failed.\n", text,
+                     counted(others, needed.empty() ? "VM" : "other VM"));
 }
 
 std::string summary(const v1::Overrides& overrides) {

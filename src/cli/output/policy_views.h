@@ -3,11 +3,14 @@
 
 #include <string>
 
-#include "baton/v1/policy.pb.h"
+#include "baton/v1/api.pb.h"
 
 namespace baton::cli {
 
 std::string summary(const v1::VmPolicy& policy);
 std::string summary(const v1::Overrides& overrides);
+std::string summary(v1::MoveMethod method);
+// For a dry run: the VMs that would need a last resort, and how many others might.
+std::string last_resorts_of(const google::protobuf::RepeatedPtrField<v1::LastResort>& needed, uint32_t others);
 
 }  // namespace baton::cli

@@ -109,6 +109,7 @@ std::string outcome(const v1::Rollout& rollout) {
         counted(total(counts), "host"), counted(rollout.vms_to_move(), "VM"), summary(rollout.limits()),
         rollout.spare_percent(), counted(rollout.hosts_rehearsed(), "host"), counts.blocked());
   }
+  text += last_resorts_of(rollout.last_resorts(), rollout.vms_allowing_last_resort());
   if (!rollout.waiting_for().empty()) text += printable("It waits for " + rollout.waiting_for()) + ".\n";
   for (const v1::RolloutHost& host : rollout.hosts()) {
     if (host.state() == v1::RolloutHost::FAILED || host.state() == v1::RolloutHost::BLOCKED) text += outcome(host);

@@ -173,7 +173,7 @@ std::string done_of(const v1::Migration& migration) {
 // Why it failed, or what it waits for.
 std::string note_on(const v1::Migration& migration) {
   if (migration.state() == v1::Migration::FAILED) return word(migration.failure().reason());
-  return migration.waiting_for();
+  return migration.waiting_for().empty() ? summary(migration.method()) : migration.waiting_for();
 }
 
 // What was copied of a VM that stayed is thrown away, so a drain that is over counts only those that moved.
@@ -219,7 +219,8 @@ std::string limits_of(const v1::DrainLimits& limits) {
 }
 
 std::string planned_move_of(const v1::PlannedMove& move) {
-  return move.cause() + (move.not_before() == 0 ? "" : ", not before " + moment(move.not_before()));
+  const std::string method = move.method() == v1::METHOD_LIVE ? "" : ", by a " + summary(move.method());
+  return move.cause() + method + (move.not_before() == 0 ? "" : ", not before " + moment(move.not_before()));
 }
 
 std::string attempt_details(const v1::Progress& progress) {
@@ -247,6 +248,16 @@ std::string most_loss_of(const v1::Drain& drain) {
   if (drain.most_guest_loss_us() == 0) return "";
   return fmt::format("{} by {}, in pauses and throttling", span_us(drain.most_guest_loss_us()),
                      drain.most_guest_loss_vm());
+}
+
+std::string last_resorts_in(const v1::Drain& drain) {
+  if (drain.vms_paused_long() + drain.vms_restarted() == 0) return "";
+  return counted(drain.vms_paused_long(), "long pause") + " and " + counted(drain.vms_restarted(), "restart");
+}
+
+std::string emptied_by(const v1::Drain& drain) {
+  return drain.has_hosts_emptied() ? fmt::format("{} of {}", drain.hosts_emptied(), counted(drain.hosts(), "host"))
+                                   : "";
 }
 
 std::string blockers_of(const v1::Drain& drain) {
@@ -467,6 +478,7 @@ std::string details(const v1::Migration& migration) {
       {"From", migration.source()},
       {"To", migration.destination()},
       {"Drain", migration.drain()},
+      {"Last resort", summary(migration.method())},
       {"Makes room for", migration.makes_room_for()},
       {"Separates from", migration.separates_from()},
       {"State", state_of(migration)},
@@ -499,6 +511,7 @@ std::string details(const v1::Drain& drain) {
       {"Done", done_of(drain)},
       {"VMs", fmt::format("{} moved, {} moving and {} blocked, of {}", drain.vms_moved(), drain.vms_moving(),
                           drain.vms_blocked(), drain.vms_total())},
+      {"Last resorts", last_resorts_in(drain)},
       {"Most lost", most_loss_of(drain)},
       {"Time left", time_left(drain)},
       {"Bottleneck", drain.bottleneck().description()},
@@ -510,6 +523,7 @@ std::string details(const v1::Drain& drain) {
       {"Overrides", summary(drain.overrides())},
       {"Started", moment(drain.created_at())},
       {"Took", span_between(drain.created_at(), drain.finished_at())},
+      {"Emptied", emptied_by(drain)},
   });
   return text + blockers_of(drain);
 }
@@ -541,10 +555,15 @@ std::string outcome(const v1::Drain& drain) {
                   baton::to_string(from_seconds(drain.seconds_to_copy())) +
                   "; shared links and device loads add to that"
             : "; nothing has moved yet to base an estimate of the time on";
-    text = fmt::format("Dry run: {} of {} would move{}.\n", drain.vms_total() - drain.vms_blocked(), vms, estimate);
+    text = fmt::format("Dry run: {} of {} would move{}.\n", drain.vms_total() - drain.vms_blocked(), vms, estimate) +
+           last_resorts_of(drain.last_resorts(), drain.vms_allowing_last_resort());
   } else {
     if (drain.most_guest_loss_us() != 0)
       text = fmt::format("The most that a guest lost: {}.\n", printable(most_loss_of(drain)));
+    if (const std::string used = last_resorts_in(drain); !used.empty())
+      text += fmt::format("It took {}, as the VMs' policies allow.\n", used);
+    if (drain.state() != v1::Drain::FINISHED && drain.has_hosts_emptied())
+      text += fmt::format("Emptied {}.\n", emptied_by(drain));
     text += fmt::format("Drain {} {} after {}: {} of {} moved.\n", drain.name(), how_it_ended(drain),
                         span_between(drain.created_at(), drain.finished_at()), drain.vms_moved(), vms);
   }

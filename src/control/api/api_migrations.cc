@@ -223,6 +223,8 @@ void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest requ
     if (request.has_overrides()) migration.mutable_migration()->mutable_overrides()->MergeFrom(request.overrides());
     apply_policy(migration, vm.record.policy());
     if (!loosens(request.settings(), migration.migration().settings())) return absl::OkStatus();
+    if (migration.migration().method() == v1::METHOD_LONG_PAUSE)
+      return refused("the policy of VM {} allows no longer pause; see `baton vm set --longest-pause`", vm.name);
     return refused("VM {} has a stricter budget of its own; change that with `baton vm set`, or add --override-budget",
                    vm.name);
   };

@@ -30,6 +30,8 @@ absl::StatusOr<Calls::Write> plan_power(const Context& context, const v1::PowerR
   // A request to shut down does not take back a cut of the power.
   record.set_power(power == cluster::VmRecord::ON ? power : std::max(power, record.power()));
   record.clear_start_failures();
+  // A drain that is restarting the guest now leaves it stopped.
+  if (migration::is_asked_to_shut_down(record)) migration::withdraw_restart(record);
   // Its host does this as it reports the stop, but a fence or a restore may have come first.
   if (power == cluster::VmRecord::ON) record.set_first_epoch(record.epoch());
   const Calls::Subjects subject{"power of VM " + name};

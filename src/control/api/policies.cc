@@ -6,6 +6,7 @@
 #include "control/migrations/vm_policy.h"
 #include "control/requests/checks.h"
 #include "control/requests/etags.h"
+#include "control/state/keys.h"
 
 namespace baton::control {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 // Each placement of a VM looks at the whole of its group.
 constexpr size_t kLargestGroup = 1000;
 constexpr Duration kLongestNotice = 30 * 24h;
+constexpr Duration kLongestPause = 10min;
 
 // The policy, with the request's fields replaced.
 v1::VmPolicy changed(v1::VmPolicy policy, const v1::SetVmPolicyRequest& request) {
@@ -23,7 +25,33 @@ v1::VmPolicy changed(v1::VmPolicy policy, const v1::SetVmPolicyRequest& request)
   v1::VmPolicy::GetReflection()->SwapFields(&policy, &given, fields);
   // A group's spread goes with it, unless the request asks for one.
   if (policy.group().empty() && request.policy().spread() == v1::VmPolicy::HOSTS) policy.clear_spread();
+  // So do the limits of a last resort.
+  if (policy.when_stuck() != v1::VmPolicy::PAUSE && request.policy().longest_pause_ms() == 0)
+    policy.clear_longest_pause_ms();
+  if (policy.when_stuck() != v1::VmPolicy::RESTART && request.policy().restart_notice_ms() == 0)
+    policy.clear_restart_notice_ms();
   return policy;
+}
+
+// Its hosts then hear of a withdrawal as soon as the caller does, even if there is no planner.
+void amend_last_resort(cluster::VmRecord& record, store::Transaction& transaction, const Fleet& fleet) {
+  const Migration* migration = fleet.migration(record.migration());
+  if (!migration || migration->stored().method() == v1::METHOD_LIVE) return;
+  if (migration->stored().state() != v1::Migration::RUNNING) return;
+  cluster::MigrationRecord amended = migration->record;
+  apply_policy(amended, record.policy());
+  brief_attempt(amended, record);
+  swap_in(transaction, keys::kMigration + migration->name, migration->revision, amended);
+}
+
+// One of 0.3.0 would leave a guest stopped that had been shut down for a restart.
+absl::Status check_controllers(const Parts& parts) {
+  for (const auto& [name, colleague] : parts.membership.colleagues()) {
+    const Member* member = colleague.live ? find(parts.context.fleet.members(), name) : nullptr;
+    if (member && !member->record.has_last_resorts())
+      return refused("controller {} is too old to heed --when-stuck; upgrade it first", name);
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<Calls::Write> plan_policy(const Parts& parts, const v1::SetVmPolicyRequest& request) {
@@ -54,6 +82,7 @@ absl::StatusOr<Calls::Write> plan_policy(const Parts& parts, const v1::SetVmPoli
       keep_apart(write.transaction, policy, *host, fleet);
     }
   }
+  amend_last_resort(record, write.transaction, fleet);
   swap_in(write.transaction, vm->record, vm->revision, record);
   return unless_overtaken(std::move(write), subjects, seen, fleet);
 }
@@ -71,6 +100,14 @@ absl::Status validate(const v1::VmPolicy& policy) {
   checks.that(policy.spread() == v1::VmPolicy::HOSTS || !policy.group().empty(), "a spread over racks needs a group");
   checks.within("priority", policy.priority(), -kHighestPriority, kHighestPriority);
   checks.that(policy.notice_ms() <= to_ms(kLongestNotice), "the notice may be 30 days at most");
+  checks.that(v1::VmPolicy::WhenStuck_IsValid(policy.when_stuck()), "when_stuck must be WAIT, PAUSE or RESTART");
+  const bool pauses = policy.when_stuck() == v1::VmPolicy::PAUSE;
+  checks.that(!pauses || policy.longest_pause_ms() != 0, "a long pause needs a limit; give --longest-pause");
+  checks.that(pauses || policy.longest_pause_ms() == 0, "a longest pause needs --when-stuck pause");
+  checks.that(from_ms(policy.longest_pause_ms()) <= kLongestPause, "the longest pause may be 10 minutes at most");
+  checks.that(policy.when_stuck() == v1::VmPolicy::RESTART || policy.restart_notice_ms() == 0,
+              "notice of a restart needs --when-stuck restart");
+  checks.that(policy.restart_notice_ms() <= to_ms(kLongestNotice), "the notice of a restart may be 30 days at most");
   if (policy.has_window()) {
     checks.within("window.start_minute", policy.window().start_minute(), 0, kMinutesInAWeek - 1);
     checks.within("window.minutes", policy.window().minutes(), 1, kMinutesInAWeek);
@@ -85,6 +122,11 @@ absl::Status set_policy(cluster::VmRecord& record, const v1::VmPolicy& policy, c
     return refused("group {} has {} VMs, which is the most; use another group", policy.group(), group.size());
   if (policy.notice_ms() == 0) record.clear_notice_from();
   if (policy.notice_ms() != 0 && record.policy().notice_ms() == 0) record.set_notice_from(context.clock.now_ms());
+  if (policy.when_stuck() != record.policy().when_stuck()) {
+    const bool allows_one = policy.when_stuck() != v1::VmPolicy::WAIT;
+    if (absl::Status status = allows_one ? check_controllers(parts) : absl::OkStatus(); !status.ok()) return status;
+    record.set_restart_allowed_at(policy.when_stuck() == v1::VmPolicy::RESTART ? context.clock.now_ms() : 0);
+  }
   *record.mutable_policy() = policy;
   record.mutable_policy()->DiscardUnknownFields();
   if (record.policy().ByteSizeLong() == 0) record.clear_policy();

@@ -99,7 +99,8 @@ bool must_end_now(const Drain& drain, const Context& context) {
     const Host& host = context.fleet.hosts().at(name);
     for (const Vm* vm : host.vms) {
       // Its report could not account for that one, which comes with no migration.
-      if (migration::restart_destination(vm->record) == name) return false;
+      if (migration::restart_destination(vm->record) == name && !migration::is_asked_to_shut_down(vm->record))
+        return false;
       has_arrivals |= may_arrive(*vm, host);
     }
   }
@@ -298,7 +299,7 @@ void Drainer::survey(Source& source, const Drain& drain) {
     if (!starting && !sends) continue;
     open.push_back({starting ? kNotYetWritten : vm->revision, vm->size});
     if (!source.has_earlier_vms)
-      source.has_earlier_vms = !standing_of(*vm, drain, context_.fleet, helpers_.placement).goes_last;
+      source.has_earlier_vms = !standing_of(*vm, drain, context_, helpers_.placement).goes_last;
   }
   order_departures(source.queue, std::move(scouted), helpers_.reports);
 
@@ -309,7 +310,7 @@ void Drainer::survey(Source& source, const Drain& drain) {
 }
 
 void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
-  const Standing standing = standing_of(vm, drain, context_.fleet, helpers_.placement);
+  const Standing standing = standing_of(vm, drain, context_, helpers_.placement);
   if (standing.blocked_by) {
     source.waiting |= is_for_lack_of_a_host(*standing.blocked_by);
     source.remaining += awaits_room(drain, standing);
@@ -323,7 +324,7 @@ void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
   if (clearing) source.clearing.insert(clearing->name);
   source.running += clearing != nullptr;
   const bool resting = clearing || !can_leave_its_host(vm) || standing.retry_at > context_.clock.now_ms() ||
-                       wait_for_schedule(vm, drain, context_) > 0s ||
+                       wait_for_schedule(vm, drain, standing, context_) > 0s ||
                        (standing.goes_last && jobs_.at(drain.name).has_earlier_vms);
   source.waiting |= resting;
   source.has_earlier_vms |= !resting && !standing.goes_last;
@@ -485,6 +486,8 @@ void Drainer::note_places_wanted(Job& job, const Drain& drain, size_t most) {
 // to need it. Where destinations are the bottleneck every attempt gets a like share, so a busy source needs several.
 bool Drainer::is_called_for(const Source& source, const Drain& drain, Bytes mean_left) const {
   const Vm& vm = *source.queue.back();
+  // It sends nothing.
+  if (standing_of(vm, drain, context_, helpers_.placement).method == v1::METHOD_RESTART) return true;
   const Pipeline& pipeline = source.pipeline;
   if (!pipeline.has_room_for(vm.size, first_deadline(drain.stored().settings(), vm, context_.fleet))) return false;
   const double shares = source.bytes_left().real() / std::max(mean_left.real(), 1.0);
@@ -497,8 +500,10 @@ bool Drainer::is_called_for(const Source& source, const Drain& drain, Bytes mean
 bool Drainer::start_next(Source& source, const Drain& drain) {
   const Vm& vm = *source.queue.back();
   source.queue.pop_back();
+  const Standing standing = standing_of(vm, drain, context_, helpers_.placement);
   // Its window may have closed while it was queued.
-  if (wait_for_schedule(vm, drain, context_) > 0s || !helpers_.planner.start(vm, drain)) {
+  if (standing.blocked_by || wait_for_schedule(vm, drain, standing, context_) > 0s ||
+      !helpers_.planner.start(vm, drain, standing.method)) {
     source.waiting = true;
     const Host* clearing = helpers_.planner.host_cleared_for(vm.name);
     if (!clearing) return false;

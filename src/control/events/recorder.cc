@@ -117,7 +117,8 @@ class Changes {
       const char* unless = hypervisor::is_real_guest(after.spec()) ? ", unless it had powered itself off" : "";
       if (after.newly_placed() && vm->owner->record.fenced() && !migration::is_powered_off(before))
         add(Event::VM_LOST, true, about, "its host was fenced, so it is to start on " + after.owner() + unless);
-    } else if (after.power() != cluster::VmRecord::ON || before.restart_epoch() == before.epoch()) {
+    } else if (after.power() != cluster::VmRecord::ON || before.restart_epoch() == before.epoch() ||
+               (migration::is_asked_to_shut_down(before) && after.first_epoch() == before.epoch())) {
       return;
     } else if (shows_end_of_process(before, after)) {
       const bool same_run = std::max(before.running_run(), before.epoch_run()) == vm->owner->record.run();
@@ -129,12 +130,30 @@ class Changes {
 
   void on_migration(const std::string& name, const cluster::MigrationRecord& record) {
     const v1::Migration& after = record.migration();
+    if (after.method() != v1::METHOD_LIVE) on_last_resort(name, record);
     if (after.state() != v1::Migration::FAILED) return;
     if (const Migration* before = fleet_.migration(name); before && is_finished(before->stored())) return;
     const v1::Reason reason = after.failure().reason();
     const std::string word = absl::AsciiStrToLower(v1::Reason_Name(reason));
     add(Event::MIGRATION_FAILED, reason != v1::REASON_CANCELLED, {after.source(), after.vm(), name},
         word.substr(word.find('_') + 1) + ": " + after.failure().detail());
+  }
+
+  void on_last_resort(const std::string& name, const cluster::MigrationRecord& record) {
+    const v1::Migration& after = record.migration();
+    const Migration* known = fleet_.migration(name);
+    const cluster::MigrationRecord& before = known ? known->record : cluster::MigrationRecord::default_instance();
+    const About about{after.source(), after.vm(), name};
+    if (after.method() == v1::METHOD_LONG_PAUSE && after.attempts() > 0 && before.migration().attempts() == 0) {
+      add(Event::VM_LONG_PAUSE, false, about,
+          fmt::format("drain {} cannot move it live, and will pause it for up to {}, as its policy allows",
+                      after.drain(), to_string(from_ms(after.settings().pause_budget_ms()))));
+    }
+    if (record.ends_epoch() != 0 && before.ends_epoch() == 0) {
+      add(Event::VM_SHUTDOWN, false, about,
+          fmt::format("drain {} cannot move it live, and is restarting it on {}, as its policy allows", after.drain(),
+                      after.destination()));
+    }
   }
 
   void on_drain(const std::string& name, const cluster::DrainRecord& record) {

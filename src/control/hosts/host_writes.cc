@@ -204,6 +204,10 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
 // A VM that has died on a cordoned host had better start elsewhere, than start there and have to move. Not so one that
 // has a migration, which would then be reported completed though the VM had only been recovered.
 bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const {
+  const bool has_ended = change.kind() == cluster::Change::RECOVER || change.kind() == cluster::Change::POWERED_OFF;
+  if (has_ended && migration::is_asked_to_shut_down(record) && context_.fleet.vm(record.name()) &&
+      next_owner_(record) && migration::finish_shutdown(record, author.host, author.run, change))
+    return true;
   const Vm* vm = change.kind() == cluster::Change::RECOVER ? context_.fleet.vm(record.name()) : nullptr;
   const bool is_sent_away = record.restart_elsewhere() && migration::is_to_restart(record);
   const bool should_leave = vm && (is_sent_away || vm->owner->cordoned()) && record.migration().empty();

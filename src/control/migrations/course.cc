@@ -12,6 +12,7 @@
 #include "control/migrations/schedule.h"
 #include "control/migrations/vm_policy.h"
 #include "control/placement/reasons.h"
+#include "hypervisor/backends.h"
 #include "migration/allowance.h"
 #include "migration/ending.h"
 #include "migration/interruption.h"
@@ -39,6 +40,8 @@ constexpr Duration kLookForHostsEvery = 500ms;
 constexpr Duration kLookAtScheduleEvery = 1s;
 // A source reports its progress twice in this long.
 constexpr Duration kJustHeard = 1s;
+constexpr Duration kLookForAnswersEvery = 20ms;
+constexpr Duration kShortestLiveTry = 1s;
 constexpr const char* kVmWasDeleted = "an operator deleted its VM";
 
 std::string_view event_of_outcome(v1::Migration::State state) {
@@ -74,12 +77,14 @@ class Steering {
   }
 
   void steer_migration(bool may_start) {
+    if (has_shut_down_and_left()) record().set_restarts(true);
     if (record().restarts()) return await_restart();
     if (fleet_.is_dropped_by_its_drain(migration())) record().set_cancel(true);
     cancel_if_room_is_not_needed();
     if (migration().state() != v1::Migration::CLEANING_UP) apply_policy(record(), vm_.policy());
     if (vm_.attempt().has_aborted()) return record().judged() ? void() : judge_ending(vm_.attempt().aborted());
     if (vm_.has_attempt()) follow_first_copy();
+    leave_time_for_last_resort();
     if (vm_.has_attempt()) withdraw_if_hopeless();
     if (vm_.has_attempt()) withdraw_if_cordoned();
     if (vm_.has_attempt()) withdraw_if_pools_differ();
@@ -245,12 +250,96 @@ class Steering {
     reassign_to(destination);
   }
 
+  // The write that records the end of its process also hands it over: see migration::finish_shutdown().
+  bool has_shut_down_and_left() {
+    return record().ends_epoch() != 0 && migration().state() == v1::Migration::RUNNING &&
+           vm_.owner() == migration().destination();
+  }
+
+  bool awaits_shutdown() { return record().ends_epoch() != 0 && migration::is_asked_to_shut_down(vm_); }
+
+  // Until its process has ended. The order goes out in the write that reserves its room.
+  void steer_restart(const Host& source) {
+    const Vm& vm = *fleet_.vm(vm_.name());
+    if (record().ends_epoch() != 0 && record().ends_epoch() != vm_.epoch()) {
+      const std::string why = fmt::format("the VM started again on {}, since it could not be given to {} just then",
+                                          source.name, migration().destination());
+      return fail_with(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, why).failure());
+    }
+    const Wish wish = wish_to_recover(vm_, context_);
+    if (awaits_shutdown()) {
+      const Host* reserved = fleet_.host(migration::restart_destination(vm_));
+      if (reserved && can_still_start(wish, *reserved)) return revisit_in(kLookForHostsEvery);
+    } else {
+      const Drain* drain = fleet_.drain(migration().drain());
+      if (const Duration wait = drain ? wait_to_restart(vm, *drain, context_) : 0s; wait > 0s) {
+        // Its drain begins another when that is due.
+        record().set_cancel(true);
+        return fail_with(
+            failed_ending(v1::REASON_CANCELLED, Retry::kUseless, describe_wait(vm, wait, context_)).failure());
+      }
+      const auto passes = [](const Blocker& each) {
+        return each.effect == Blocker::kDelays || each.effect == Blocker::kHolds;
+      };
+      // An operator's stop or restart comes first.
+      if (!should_run(vm_) || migration::is_to_restart(vm_) ||
+          std::ranges::any_of(blockers_of(vm, context_, reports_), passes))
+        return revisit_in(kLookForHostsEvery);
+    }
+    if (const Placement::Choice choice = placement_.choose(wish); !choice.host) {
+      // A guest that shut down now would only start again where it is.
+      return awaits_shutdown() ? fail_with(placement_.explain(wish)) : do_without_destination(wish, choice, source);
+    }
+    leave_queue();
+    migration().set_state(v1::Migration::RUNNING);
+    const RestartHost found = course_.find_restart_host(vm);
+    if (found.obstacle) return await_end_of(*found.obstacle);
+    if (!found.host) return revisit_in(kLookForAnswersEvery);
+    migration().clear_failure();
+    replace_host(*migration().mutable_destination(), found.host->name);
+    record().set_ends_epoch(vm_.epoch());
+    migration::order_shutdown(vm_, HostName{found.host->name});
+    course_.placed = found.host;
+    course_.notes.emplace_back("shutdown_ordered", "to start on " + found.host->name);
+  }
+
+  // A change of planners, say, is over in a moment. The guest keeps half the deadline to shut down in.
+  void await_end_of(const v1::Failure& obstacle) {
+    if (awaits_shutdown() || obstacle.reason() == v1::REASON_VM_BLOCKED || age() >= deadline() / 2)
+      return fail_with(obstacle);
+    *migration().mutable_failure() = obstacle;
+    revisit_in(kLookForHostsEvery);
+  }
+
+  v1::Failure never_shut_down() {
+    const char* what = hypervisor::is_real_guest(vm_.spec()) ? "its guest had not shut down" : "it had not been ended";
+    return failed_ending(v1::REASON_NO_SHUTDOWN, Retry::kUseless,
+                         fmt::format("{} after {}, and is left running", what, to_string(deadline())),
+                         fmt::format("allow a longer deadline, or `baton vm restart {} --elsewhere`, which loses what "
+                                     "the guest has not synced",
+                                     vm_.name()))
+        .failure();
+  }
+
+  void leave_time_for_last_resort() {
+    const Drain* drain = fleet_.drain(migration().drain());
+    if (!drain || migration().method() != v1::METHOD_LIVE || migration().state() == v1::Migration::CLEANING_UP) return;
+    const auto left = time_to_move_live(*fleet_.vm(vm_.name()), *drain, reports_.link_rate(vm_.owner()), context_);
+    if (!left) return;
+    const Duration longest = std::max(kShortestLiveTry, *left + (record().has_started() ? age() : 0s));
+    if (longest < 2 * deadline()) record().set_last_live_try(true);
+    // The estimates waver, and each new deadline costs a write.
+    if (longest + kShortestLiveTry / 4 >= deadline()) return;
+    migration().mutable_settings()->set_deadline_ms(to_ms(longest));
+    record().clear_sent_at_default_deadline();
+  }
+
   // The destination may start the VM at any moment, as after a grant. So no deadline or cancel applies, and the
   // migration fails only once that host can no longer do so.
   void await_restart() {
     const std::string& host = migration().destination();
     const bool owned = vm_.owner() == host && !is_fenced(host);
-    if (owned && vm_.start_failures().empty()) {
+    if (owned && vm_.start_failures().empty() && (vm_.running_run() != 0 || !should_run(vm_))) {
       migration().clear_failure();
       renew_notice();
       return finish(v1::Migration::RELOCATED);
@@ -395,6 +484,7 @@ class Steering {
   v1::Failure why_cancelled() {
     if (migration().failure().reason() == v1::REASON_CANCELLED) return migration().failure();
     const char* why = record().deletes_vm() ? kVmWasDeleted : "an operator cancelled it";
+    if (is_withdrawn(migration(), vm_.policy())) why = "the VM's policy no longer allows it";
     if (const Drain* drain = fleet_.drain(migration().drain()); drain && drain->record.out_of_time())
       why = "its drain's time limit passed";
     return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, why).failure();
@@ -492,6 +582,8 @@ class Steering {
   // Whether no other attempt should follow this failure.
   bool is_last_word(const cluster::Ending& ending) {
     if (!may_try_again(record(), ending) || record().checksum_failures() >= kMostChecksumFailures) return true;
+    // What the guest may lose is enough for one long pause. Whether it gets another is for its drain to say.
+    if (migration().method() == v1::METHOD_LONG_PAUSE && has_paused_guest(migration().tally())) return true;
     const v1::Reason reason = ending.failure().reason();
     // The deadline that it missed was already the longer one. Another attempt would only hide why.
     if (reason == v1::REASON_DEADLINE && age() >= deadline() - std::min<Duration>(deadline() / 25, 500ms)) return true;
@@ -519,6 +611,7 @@ class Steering {
 
   void begin_cleanup() {
     migration().set_state(v1::Migration::CLEANING_UP);
+    if (awaits_shutdown()) migration::call_off_shutdown(vm_);
     record().set_retry_at(context_.clock.now_ms() + to_ms(kTimeToCleanUp));
   }
 
@@ -533,6 +626,7 @@ class Steering {
     }
     if (migration().state() == v1::Migration::QUEUED) return std::nullopt;
     const v1::Failure* defect = reports_.defect_of(*fleet_.vm(vm_.name()));
+    if (awaits_shutdown() && age() >= deadline()) return never_shut_down();
     if (defect && defect->reason() == v1::REASON_VM_BLOCKED && was_turned_away(migration().failure().reason()))
       return *defect;
     if (age() >= deadline()) return migration().has_failure() ? migration().failure() : out_of_time().failure();
@@ -591,6 +685,7 @@ class Steering {
       return fail_with(
           failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why, "start the migration again").failure());
     }
+    if (migration().method() == v1::METHOD_RESTART && !has_no_process(vm_)) return steer_restart(*source);
     if (needs_source && !is_timed_by(*source) && reports_.awaits_clock_of(*source)) return await_source();
     if (const auto blocker = awaited_blocker(*fleet_.vm(vm_.name()), context_, reports_)) {
       if (blocker->effect == Blocker::kRefuses) return fail_with(blocker->failure);
@@ -601,9 +696,14 @@ class Steering {
     const Wish wish = wish_to_migrate();
     const Placement::Choice choice = choose_destination(wish);
     if (choice.host) return has_no_process(vm_) ? restart_on(*choice.host) : open_attempt(*source, *choice.host);
+    do_without_destination(wish, choice, *source);
+  }
+
+  // Makes room, waits, or fails.
+  void do_without_destination(const Wish& wish, const Placement::Choice& choice, const Host& source) {
     if (!record().pinned() && migration().makes_room_for().empty()) course_.clearing = placement_.clearing_for(wish);
     if (course_.clearing) return revisit_in(kLookForRoomEvery);
-    if (has_waited_enough_for_its_destination(*source)) {
+    if (has_waited_enough_for_its_destination(source)) {
       const std::string why =
           fmt::format("host {} has been unreachable for longer than the deadline", migration().destination());
       return fail_with(
@@ -665,6 +765,7 @@ class Steering {
 
     cluster::Attempt attempt;
     attempt.set_migration(migration().name());
+    attempt.set_long_pause(migration().method() == v1::METHOD_LONG_PAUSE);
     attempt.set_source_run(source.record.run());
     attempt.set_destination(destination.name);
     attempt.set_destination_run(destination.record.run());
@@ -766,7 +867,7 @@ bool seeks_a_host(const Vm& vm, const Fleet& fleet, bool if_paused) {
 }
 
 cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings,
-                                       const v1::Overrides& overrides) {
+                                       const v1::Overrides& overrides, v1::MoveMethod method) {
   cluster::MigrationRecord record;
   v1::Migration& migration = *record.mutable_migration();
   migration.set_name(context.new_name("m"));
@@ -774,6 +875,9 @@ cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1:
   migration.set_source(vm.record.owner());
   *migration.mutable_settings() = settings;
   set_default_deadline(record, vm, context.fleet);
+  migration.set_method(method);
+  if (method == v1::METHOD_LONG_PAUSE)
+    *migration.mutable_settings() = for_long_pause(migration.settings(), vm.record.policy());
   migration.set_created_at(context.wall_ms());
   *record.mutable_created() = context.moment();
   record.set_generation(context.store.position().generation());
@@ -783,6 +887,7 @@ cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1:
 }
 
 void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord& vm) {
+  if (migration.cancel() && migration.ends_epoch() != 0) migration::call_off_shutdown(vm);
   if (!vm.has_attempt()) return;
   vm.mutable_attempt()->set_cancel(migration.cancel());
   *vm.mutable_attempt()->mutable_settings() = migration.migration().settings();
@@ -816,6 +921,10 @@ std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration
     if (attempts > 0 && is_its_own) hosts.push_back(leftover.host());
   }
   return hosts;
+}
+
+bool has_paused_guest(const v1::Tally& tally) {
+  return tally.pauses_undone() > 0 || tally.pause_us() > 0 || tally.guest_lost_us() > 0;
 }
 
 v1::Tally combined(const v1::Tally& earlier, const v1::Tally& latest) {

@@ -6,10 +6,11 @@
 //     |         v--+
 //     +------> CLEANING_UP --(no leftovers)-------> FAILED
 //
-// One whose VM has no process ends as RELOCATED, in place of COMPLETED.
+// One whose VM has no process, or that restarts it, ends as RELOCATED, in place of COMPLETED.
 // One that is QUEUED or RUNNING when the store loses records ends as OUTCOME_LOST.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "control/placement/placement.h"
@@ -17,12 +18,20 @@
 
 namespace baton::control {
 
+// Where a VM could start again; or why nowhere. With neither, hosts have yet to answer.
+struct RestartHost {
+  const Host* host = nullptr;
+  std::optional<v1::Failure> obstacle;
+};
+
 struct Course {
   cluster::VmRecord vm;
   // Its unfinished migration.
   std::optional<cluster::MigrationRecord> migration;
   // Its attempt should give way to one to a faster destination.
   bool redirect = false;
+  // Asked before a migration has the VM shut down.
+  std::function<RestartHost(const Vm&)> find_restart_host;
 
   // The rest are results.
   bool erase_vm = false;
@@ -49,11 +58,13 @@ void finish_if_clean(Course& course, Context& context, const Reports& reports, c
 bool seeks_a_host(const Vm& vm, const Fleet& fleet, bool if_paused);
 
 cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings,
-                                       const v1::Overrides& overrides = {});
-// Passes a migration's cancellation and settings on to its open attempt.
+                                       const v1::Overrides& overrides = {}, v1::MoveMethod method = v1::METHOD_LIVE);
+// Passes a migration's cancellation and settings on to its open attempt, or its order to shut down.
 void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord& vm);
 // The hosts that have yet to clean up after this migration.
 std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm);
+// For a migration that may not throttle.
+bool has_paused_guest(const v1::Tally& tally);
 v1::Tally combined(const v1::Tally& earlier, const v1::Tally& latest);
 
 // Whether another attempt might not end as the migration's latest did. Its hosts may have judged that one by settings

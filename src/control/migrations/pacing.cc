@@ -44,7 +44,9 @@ void order_departures(std::vector<const Vm*>& queue, std::set<Likeness> scouted,
     haste[vm] = scout ? INT_MAX : std::bit_width(static_cast<uint64_t>(load.value_or(0s) / kSlowLoad));
   }
   std::ranges::stable_sort(queue, std::greater{}, [&](const Vm* vm) {
-    return std::pair{vm->record.policy().priority(), haste.at(vm)};
+    // It takes half a deadline to find that a VM needs its last resort, and that has yet to follow.
+    const v1::VmPolicy& policy = vm->record.policy();
+    return std::tuple{policy.priority(), policy.when_stuck() != v1::VmPolicy::WAIT, haste.at(vm)};
   });
   std::ranges::reverse(queue);
 }

@@ -281,7 +281,7 @@ void Planner::review(const Vm& vm, bool redirect) {
   }
 
   const RecoveryRoom::Turn turn(recovery_room_, vm);
-  Course course{.vm = vm.record, .redirect = redirect};
+  Course course{.vm = vm.record, .redirect = redirect, .find_restart_host = find_restart_host};
   if (migration) course.migration = migration->record;
   const bool queued = migration && migration->stored().state() == v1::Migration::QUEUED;
   const bool may_start = queued && may_leave_queue(vm, migration->stored());
@@ -310,7 +310,7 @@ void Planner::review(const Vm& vm, bool redirect) {
 // does not see to that, since their hosts may not be fenced yet, or their writes may have failed.
 void Planner::advance_in_turn(const Vm& vm, Course& course, bool may_start) {
   RecoveryRehearsal rehearsal(context_, placement_);
-  const bool goes_last = !vm.owner->up() && !vm.record.deleting() && vm.record.power() != cluster::VmRecord::ON;
+  const bool goes_last = !vm.owner->up() && !vm.record.deleting() && !should_run(vm.record);
   if (goes_last && placement_.choose(wish_to_recover(vm.record, context_)).host) {
     rehearsal.place_vms_of(context_.fleet.fenced_hosts());
     rehearsal.place_vms_of(context_.fleet.unreachable_hosts());
@@ -318,11 +318,13 @@ void Planner::advance_in_turn(const Vm& vm, Course& course, bool may_start) {
   advance(course, context_, reports_, placement_, may_start);
 }
 
-bool Planner::start(const Vm& vm, const Drain& drain) {
+bool Planner::start(const Vm& vm, const Drain& drain, v1::MoveMethod method) {
   if (is_writing(vm.name) || !vm.record.migration().empty() || !can_leave_its_host(vm)) return false;
   if (!context_.is_current(vm.record)) return false;
   const v1::Drain& asked = drain.stored();
-  Course course{.vm = vm.record, .migration = new_migration(context_, vm, asked.settings(), asked.overrides())};
+  Course course{.vm = vm.record,
+                .migration = new_migration(context_, vm, asked.settings(), asked.overrides(), method),
+                .find_restart_host = find_restart_host};
   v1::Migration& migration = *course.migration->mutable_migration();
   migration.set_drain(drain.name);
   course.vm.set_migration(migration.name());
@@ -361,7 +363,9 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   if (course.placed)
     doubt.hold =
         placement_.hold(vm.name, *course.placed, vm.resources, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
-  const bool restarts = course.placed && course.migration && course.migration->restarts();
+  const bool is_new = course.migration && vm.record.migration().empty();
+  const bool restarts = (course.placed && course.migration && course.migration->restarts()) ||
+                        (is_new && course.migration->migration().method() == v1::METHOD_RESTART);
   if (restarts || (opens && course.migration->migration().attempts() == 1)) {
     starting_[vm.name] = vm.owner->name;
     starting_by_source_.set(vm.owner->name, vm.name, true);

@@ -29,10 +29,11 @@ class Planner : public Fleet::Listener {
   std::function<int32_t()> priority_awaited = [] { return INT32_MIN; };
   // See Course::inspect.
   std::function<void(const Vm&)> inspect = [](const Vm&) {};
+  std::function<RestartHost(const Vm&)> find_restart_host;
 
   // Creates a migration and opens its first attempt in one write, or records that the VM fits nowhere.
   // Returns false, having done nothing, if the VM must wait.
-  bool start(const Vm& vm, const Drain& drain);
+  bool start(const Vm& vm, const Drain& drain, v1::MoveMethod method);
   // Ends the VM's attempt, unless the VM has been paused by then, so that the migration is placed afresh. Returns
   // false, having done nothing, if another write to the VM is under way.
   bool redirect(const Vm& vm);

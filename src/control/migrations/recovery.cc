@@ -7,7 +7,7 @@
 namespace baton::control {
 
 bool should_run(const cluster::VmRecord& record) {
-  return !record.deleting() && record.power() == cluster::VmRecord::ON;
+  return !record.deleting() && (record.power() == cluster::VmRecord::ON || migration::is_asked_to_shut_down(record));
 }
 
 int32_t urgency_to_recover(const cluster::VmRecord& record) {
@@ -20,6 +20,16 @@ Wish wish_to_recover(const cluster::VmRecord& record, const Context& context) {
   wish.excluded = hosts_named(record);
   for (const auto& [host, copy] : unrecorded_copies_of(record.name(), context)) wish.excluded.push_back(host);
   return wish;
+}
+
+bool could_start_beyond(const Names& hosts, const Vm& vm, const Context& context, const Placement& placement) {
+  Wish wish = wish_to_recover(vm.record, context);
+  wish.excluded.insert(wish.excluded.end(), hosts.begin(), hosts.end());
+  return placement.choose(wish).host != nullptr;
+}
+
+bool can_still_start(const Wish& wish, const Host& reserved) {
+  return reserved.up() && !reserved.cordoned() && wish.need.requirements.met_by(Offer::of(reserved));
 }
 
 Wish wish_for_room(const cluster::VmRecord& record, const Context& context, const Placement& placement) {

@@ -14,6 +14,10 @@ bool should_run(const cluster::VmRecord& record);
 int32_t urgency_to_recover(const cluster::VmRecord& record);
 // `record` is the VM's, with any changes that are yet to be written.
 Wish wish_to_recover(const cluster::VmRecord& record, const Context& context);
+// Whether a host other than these has room to start it afresh.
+bool could_start_beyond(const Names& hosts, const Vm& vm, const Context& context, const Placement& placement);
+// For a host that keeps room for the VM.
+bool can_still_start(const Wish& wish, const Host& reserved);
 // The same, but without the hosts that are avoided, unless its owner is fenced.
 Wish wish_for_room(const cluster::VmRecord& record, const Context& context, const Placement& placement);
 // Its owner is fenced, or has failed to start it.

@@ -6,6 +6,7 @@
 
 #include <bitset>
 
+#include "control/migrations/default_deadline.h"
 #include "control/migrations/vm_policy.h"
 #include "migration/ownership/record.h"
 
@@ -66,15 +67,6 @@ Duration time_due_since(const Vm& vm, uint64_t announced_at, const v1::Overrides
   return std::min(since_notice, from_ms(ms_since_opening(vm.record.policy().window(), context.wall_ms())));
 }
 
-std::vector<const Drain*> unfinished_drains_of(const Host& host, const Fleet& fleet) {
-  std::vector<const Drain*> drains;
-  for (const Cordon* cordon : host.cordons) {
-    const Drain* drain = fleet.drain(cordon->stored().drain());
-    if (drain && !is_over(drain->stored())) drains.push_back(drain);
-  }
-  return drains;
-}
-
 Duration wait_under_running_drains(const Vm& vm, const Context& context) {
   Duration wait = Duration::max();
   for (const Drain* drain : unfinished_drains_of(*vm.owner, context.fleet)) {
@@ -101,7 +93,38 @@ bool have_a_minute_in_common(const std::vector<const Vm*>& vms) {
   return common.any();
 }
 
+// In cluster time. One that waits for a destination to clean up has freed the VM, and is not finished yet.
+uint64_t last_live_failure(const Vm& vm, const Drain& drain, const Fleet& fleet) {
+  uint64_t latest = 0;
+  for (const std::string& name : fleet.migrations_of_vm(vm.name)) {
+    const cluster::MigrationRecord& record = fleet.migration(name)->record;
+    if (record.migration().drain() != drain.name || record.migration().method() != v1::METHOD_LIVE) continue;
+    latest = std::max(latest, record.released_vm() ? record.retry_at() : record.finished().cluster_ms());
+  }
+  return latest;
+}
+
+// Long pauses share their host's link, and take turns.
+Duration time_for_long_pauses(const Host& host, Rate link) {
+  constexpr Duration kTimeToBegin = 5s;
+  Duration time = kTimeToBegin;
+  for (const Vm* vm : host.vms) {
+    if (vm->owner != &host || last_resort_of(vm->record.policy()) != v1::METHOD_LONG_PAUSE) continue;
+    time += 2 * link.time_for(vm->size) + from_ms(vm->record.policy().longest_pause_ms());
+  }
+  return time;
+}
+
 }  // namespace
+
+std::vector<const Drain*> unfinished_drains_of(const Host& host, const Fleet& fleet) {
+  std::vector<const Drain*> drains;
+  for (const Cordon* cordon : host.cordons) {
+    const Drain* drain = fleet.drain(cordon->stored().drain());
+    if (drain && !is_over(drain->stored())) drains.push_back(drain);
+  }
+  return drains;
+}
 
 Duration wait_for_schedule(const Vm& vm, const Drain& drain, const Context& context) {
   return wait_since(vm, announced_on(*vm.owner, drain, context), drain.stored().overrides(), context);
@@ -109,6 +132,34 @@ Duration wait_for_schedule(const Vm& vm, const Drain& drain, const Context& cont
 
 Duration wait_for_schedule(const Vm& vm, const Rollout& rollout, const Context& context) {
   return wait_since(vm, rollout.selected_at(*vm.owner), rollout.stored().overrides(), context);
+}
+
+Duration restart_notice_of(const Vm& vm, const v1::Overrides& overrides) {
+  return keeps_to_schedule(vm, overrides) ? from_ms(vm.record.policy().restart_notice_ms()) : 0s;
+}
+
+Duration wait_to_restart(const Vm& vm, const Drain& drain, const Context& context) {
+  const v1::Overrides& overrides = drain.stored().overrides();
+  if (!keeps_to_schedule(vm, overrides)) return {};
+  const Duration given =
+      context.clock.since(std::max(last_live_failure(vm, drain, context.fleet), vm.record.restart_allowed_at()));
+  const Duration notice = std::max(notice_left(vm, announced_on(*vm.owner, drain, context), context),
+                                   restart_notice_of(vm, overrides) - given);
+  return notice + until_open(vm.record.policy(), context.wall_ms() + to_ms(notice));
+}
+
+std::optional<Duration> time_to_move_live(const Vm& vm, const Drain& drain, Rate link, const Context& context) {
+  const v1::Drain& asked = drain.stored();
+  const v1::MoveMethod method = last_resort_of(vm.record.policy());
+  const Duration left = from_ms(asked.limits().time_limit_ms()) -
+                        context.clock.since(drain.record.created().cluster_ms()) -
+                        restart_notice_of(vm, asked.overrides());
+  if (method == v1::METHOD_LIVE || left <= 0s) return std::nullopt;
+  // A guest has as long to shut down as to migrate.
+  const Duration needed = method == v1::METHOD_RESTART ? first_deadline(asked.settings(), vm, context.fleet)
+                          : link.known()               ? time_for_long_pauses(*vm.owner, link)
+                                                       : left;
+  return left - std::min(needed, left / 2);
 }
 
 Duration wait_for_schedule(const Vm& vm, const cluster::MigrationRecord& migration, const Context& context) {
@@ -190,23 +241,28 @@ int32_t urgency_of(const v1::Migration& migration, const Fleet& fleet) {
                            : urgency_under_drains(waiting->record.policy().priority(), {}, waiting, fleet));
 }
 
-std::optional<v1::PlannedMove> planned_move_of(const Vm& vm, const Context& context) {
+std::optional<v1::PlannedMove> planned_move_of(const Vm& vm, const std::function<NextMove(const Drain&)>& next_move_in,
+                                               const Context& context) {
   const Fleet& fleet = context.fleet;
-  std::vector<std::pair<Duration, std::string>> moves;
+  std::vector<std::tuple<Duration, std::string, v1::MoveMethod>> moves;
   if (const Migration* migration = fleet.migration(vm.record.migration())) {
     if (migration->stored().state() != v1::Migration::QUEUED) return std::nullopt;
-    moves.emplace_back(wait_for_schedule(vm, migration->record, context), "migration " + migration->name);
+    moves.emplace_back(wait_for_schedule(vm, migration->record, context), "migration " + migration->name,
+                       v1::METHOD_LIVE);
   }
-  for (const Drain* drain : unfinished_drains_of(*vm.owner, fleet))
-    moves.emplace_back(wait_for_schedule(vm, *drain, context), "drain " + drain->name);
+  for (const Drain* drain : unfinished_drains_of(*vm.owner, fleet)) {
+    const NextMove next = next_move_in(*drain);
+    moves.emplace_back(next.wait, "drain " + drain->name, next.method);
+  }
   for (const auto& [name, rollout] : fleet.rollouts()) {
     if (rollout.has_yet_to_begin(vm.owner->name))
-      moves.emplace_back(wait_for_schedule(vm, rollout, context), "rollout " + name);
+      moves.emplace_back(wait_for_schedule(vm, rollout, context), "rollout " + name, v1::METHOD_LIVE);
   }
   if (moves.empty() || vm.record.deleting()) return std::nullopt;
-  const auto& [wait, cause] = *std::ranges::min_element(moves);
+  const auto& [wait, cause, method] = *std::ranges::min_element(moves);
   v1::PlannedMove move;
   move.set_cause(cause);
+  move.set_method(method);
   if (wait > 0s) move.set_not_before(context.wall_ms() + to_ms(wait));
   return move;
 }

@@ -4,6 +4,7 @@
 // notice counts from then, in cluster time. A window goes by the controller's wall clock.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 
@@ -16,6 +17,8 @@ inline constexpr uint32_t kMinutesInAWeek = 7 * 24 * 60;
 // Each is zero if the move may begin now.
 Duration wait_for_schedule(const Vm& vm, const Drain& drain, const Context& context);
 Duration wait_for_schedule(const Vm& vm, const Rollout& rollout, const Context& context);
+// For a restart, whose own notice counts from when it was both needed and allowed.
+Duration wait_to_restart(const Vm& vm, const Drain& drain, const Context& context);
 // For one that is queued.
 Duration wait_for_schedule(const Vm& vm, const cluster::MigrationRecord& migration, const Context& context);
 
@@ -33,11 +36,24 @@ Duration wait_under_new_drain(const Vm& vm, const v1::Overrides& overrides, cons
 // For how long the VM's notice and window have allowed the drain to move it, without a break.
 Duration time_due(const Vm& vm, const Drain& drain, const Context& context);
 
+// How much longer a live migration may go on, if the VM's last resort is to end within the drain's time limit. That
+// gets half of the time at most, after its notice. Absent if there is no such limit to keep, or it cannot be kept.
+std::optional<Duration> time_to_move_live(const Vm& vm, const Drain& drain, Rate link, const Context& context);
+// What a restart must wait, under these overrides.
+Duration restart_notice_of(const Vm& vm, const v1::Overrides& overrides);
+
 // A migration is as urgent as whatever waits for it: a drain of its source, or the VM that it makes room for.
 int32_t urgency_of(const v1::Migration& migration, const Fleet& fleet);
 
+std::vector<const Drain*> unfinished_drains_of(const Host& host, const Fleet& fleet);
+
+struct NextMove {
+  Duration wait{};
+  v1::MoveMethod method = v1::METHOD_LIVE;
+};
 // The soonest, if there are several.
-std::optional<v1::PlannedMove> planned_move_of(const Vm& vm, const Context& context);
+std::optional<v1::PlannedMove> planned_move_of(const Vm& vm, const std::function<NextMove(const Drain&)>& next_move_in,
+                                               const Context& context);
 // Such as "the notice or window of VM web-0 allows no move before 2027-01-09 02:00 UTC".
 std::string describe_wait(const Vm& vm, Duration wait, const Context& context);
 

@@ -33,8 +33,7 @@ std::string identity_of(const Host& host, const PowerTable& table) {
 int32_t highest_priority_on(const Host& host) {
   int32_t highest = INT32_MIN;
   for (const Vm* vm : host.vms) {
-    if (vm->owner == &host && !vm->record.deleting() && vm->record.power() == cluster::VmRecord::ON)
-      highest = std::max(highest, vm->record.policy().priority());
+    if (vm->owner == &host && should_run(vm->record)) highest = std::max(highest, vm->record.policy().priority());
   }
   return highest;
 }

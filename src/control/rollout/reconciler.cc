@@ -3,7 +3,9 @@
 #include "control/rollout/reconciler.h"
 
 #include "control/drain/start.h"
+#include "control/migrations/recovery.h"
 #include "control/migrations/schedule.h"
+#include "control/migrations/vm_policy.h"
 #include "control/rollout/holds.h"
 #include "control/rollout/rehearsal.h"
 #include "control/rollout/steps.h"
@@ -223,8 +225,7 @@ void RolloutReconciler::unblock_if_mended(const Rollout& rollout, const Host& ho
   const cluster::RolloutStepRecord& step = rollout.step(host.name).record;
   if (rollout.is_over() || !host.up() || !may_be_tried_again(rollout, rollout.step(host.name))) return;
   const bool was_away = step.reason() == kFenced || step.reason() == kUnreachable;
-  if (was_away || helpers_.placement.rehearse({host.name}, {}).empty())
-    release(rollout, host, cluster::RolloutStepRecord{});
+  if (was_away || vms_without_room({host.name}, {}).empty()) release(rollout, host, cluster::RolloutStepRecord{});
 }
 
 void RolloutReconciler::begin_hosts(const Rollout& rollout) {
@@ -270,7 +271,7 @@ bool RolloutReconciler::can_be_tried(const Rollout& rollout, const Host& host) {
     block(rollout, host, why, Retry::kOnResume);
     return false;
   }
-  if (!host.up() || !helpers_.placement.rehearse({host.name}, {}).empty()) {
+  if (!host.up() || !vms_without_room({host.name}, {}).empty()) {
     block_if_no_room_will_come(rollout, host);
     return false;
   }
@@ -284,11 +285,22 @@ bool RolloutReconciler::can_be_tried(const Rollout& rollout, const Host& host) {
 // The hosts that are out bring their room back, so until then a lack of it is only a wait.
 void RolloutReconciler::block_if_no_room_will_come(const Rollout& rollout, const Host& host) {
   if (!host.up()) return block(rollout, host, host.record.fenced() ? kFenced : kUnreachable, Retry::kByItself);
-  const Placement::Unplaced unplaced = helpers_.placement.rehearse({host.name}, {});
+  const Placement::Unplaced unplaced = vms_without_room({host.name}, {});
   for (const auto& [vm, failure] : unplaced) {
     if (rollout.hosts_out() > 0 && failure.reason() != v1::REASON_INCOMPATIBLE) continue;
     return block(rollout, host, why_blocked(vm->name, failure, unplaced.size()), Retry::kByItself);
   }
+}
+
+// One that no other host could take over from may still be restarted on one.
+Placement::Unplaced RolloutReconciler::vms_without_room(const Names& hosts, const Names& landing) const {
+  Placement::Unplaced unplaced = helpers_.placement.rehearse(hosts, landing);
+  std::erase_if(unplaced, [&](const auto& entry) {
+    const auto& [vm, failure] = entry;
+    return last_resort_after(failure.reason(), vm->record.policy()) == v1::METHOD_RESTART &&
+           could_start_beyond(hosts, *vm, context_, helpers_.placement);
+  });
+  return unplaced;
 }
 
 bool RolloutReconciler::has_room_for(const Rollout& rollout, const std::vector<const Host*>& more) const {
@@ -301,7 +313,7 @@ bool RolloutReconciler::has_room_for(const Rollout& rollout, const std::vector<c
     }
   }
   return helpers_.spare_room.percent_without(hosts) >= reserve_of(rollout.record, helpers_.percent_for_restarts()) &&
-         helpers_.placement.rehearse(hosts, landing).empty();
+         vms_without_room(hosts, landing).empty();
 }
 
 void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<const Host*>& hosts) {

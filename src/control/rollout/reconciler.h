@@ -50,6 +50,7 @@ class RolloutReconciler : public Fleet::Listener {
   void begin_hosts(const Rollout& rollout);
   std::vector<const Host*> next_candidates(const Rollout& rollout, size_t most);
   bool can_be_tried(const Rollout& rollout, const Host& host);
+  Placement::Unplaced vms_without_room(const Names& hosts, const Names& landing) const;
   bool has_room_for(const Rollout& rollout, const std::vector<const Host*>& more) const;
   void block_if_no_room_will_come(const Rollout& rollout, const Host& host);
   void start_drains(const Rollout& rollout, const std::vector<const Host*>& hosts);

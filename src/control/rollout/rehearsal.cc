@@ -10,6 +10,7 @@ namespace {
 
 // A dry run holds up the controller's one thread.
 constexpr size_t kMostRehearsed = 1000;
+constexpr int kMostLastResorts = 1000;
 
 }  // namespace
 
@@ -58,6 +59,10 @@ v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Cont
   Feasibility feasibility(each, {}, context, reports);
   for (const Host* host : fullest) {
     const v1::Drain drain = views.rehearsal(each, {host->name}, feasibility);
+    for (const v1::LastResort& each : drain.last_resorts()) {
+      if (rollout.last_resorts_size() < kMostLastResorts) *rollout.add_last_resorts() = each;
+    }
+    rollout.set_vms_allowing_last_resort(rollout.vms_allowing_last_resort() + drain.vms_allowing_last_resort());
     std::string reason = !host->up() ? "it is not up"
                          : drain.blockers().empty()
                              ? why_reserve_holds_back(host->name, rollout.limits().reserve_percent(), spare_room)

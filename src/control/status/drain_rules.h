@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control/placement/placement.h"
-#include "control/state/fleet.h"
+#include "control/state/context.h"
 
 namespace baton::control {
 
@@ -15,6 +15,8 @@ struct Standing {
   bool lacks_a_host = false;
   // It has had its tries with a part of a cap, and gets one more when the drain's other VMs no longer need that cap.
   bool goes_last = false;
+  // Not METHOD_LIVE once the drain has given that up, and the VM allows a last resort. The rest is then about that.
+  v1::MoveMethod method = v1::METHOD_LIVE;
 };
 
 // For a VM that is on one of the drain's hosts and is not migrating.
@@ -24,7 +26,9 @@ bool is_for_lack_of_a_host(const v1::Failure& failure);
 // For a VM that is blocked: the drain does not end while it stands so.
 bool awaits_room(const Drain& drain, const Standing& standing);
 
-Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement);
+Standing standing_of(const Vm& vm, const Drain& drain, const Context& context, const Placement& placement);
+// For its notice and its window.
+Duration wait_for_schedule(const Vm& vm, const Drain& drain, const Standing& standing, const Context& context);
 
 // The record of a drain that is over, with those of its last migrations counted that have finished since.
 cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fleet& fleet);

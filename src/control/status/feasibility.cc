@@ -3,6 +3,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "base/bit_rate.h"
 #include "control/bandwidth/allocator.h"
 #include "control/condition/blockers.h"
@@ -85,6 +87,36 @@ std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& so
     return too_late(describe_wait(vm, wait, context_), "allow a longer limit, or add --emergency");
   used += copying;
   return std::nullopt;
+}
+
+const v1::Failure* Feasibility::failure_to_converge(const Vm& vm) const {
+  for (const std::string& name : fleet_.migrations_of_vm(vm.name) | std::views::reverse) {
+    const cluster::MigrationRecord& record = fleet_.migration(name)->record;
+    const v1::Migration& migration = record.migration();
+    if (migration.method() != v1::METHOD_LIVE || !is_finished(migration) || record.cancel()) continue;
+    const v1::Reason reason = migration.failure().reason();
+    const bool is_the_guests =
+        reason == v1::REASON_STALLED || reason == v1::REASON_PAUSE_BUDGET || reason == v1::REASON_LEGACY_REGROWTH;
+    const bool had_as_much = migration.settings().pause_budget_ms() >=
+                             within_budget(settings_, vm.record.policy(), overrides_).pause_budget_ms();
+    return is_the_guests && had_as_much ? &migration.failure() : nullptr;
+  }
+  return nullptr;
+}
+
+bool Feasibility::has_way_around(const v1::Failure& failure, const Vm& vm) const {
+  const v1::MoveMethod method = last_resort_after(failure.reason(), vm.record.policy());
+  if (method == v1::METHOD_LIVE || has_no_process(vm.record)) return false;
+  const Duration wait = wait_under_new_drain(vm, overrides_, context_) + restart_notice_of(vm, overrides_);
+  if (time_limit_ != 0s && wait >= time_limit_) return false;
+  if (method == v1::METHOD_LONG_PAUSE) {
+    // The deadlines that a dry run foresees are for a single copy, which a long pause needs too.
+    return failure.reason() != v1::REASON_DEADLINE &&
+           !foreseen_failure(vm, for_long_pause(settings_, vm.record.policy()), context_, reports_);
+  }
+  const auto holds = [](const Blocker& blocker) { return blocker.effect == Blocker::kHolds; };
+  return !reports_.claim_obstacle(vm) && !reports_.defect_of(vm) &&
+         std::ranges::none_of(blockers_of(vm, context_, reports_), holds);
 }
 
 // Pages of zeros are not sent, but only the source knows how many there are. So the whole VM counts.

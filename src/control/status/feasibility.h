@@ -17,6 +17,10 @@ class Feasibility {
 
   // A VM that has none uses up some of its source's time under the drain's time limit.
   std::optional<v1::Failure> obstacle_to(const Vm& vm, const Host& source);
+  // Null unless its latest live migration on record failed for that. It would most likely do so again.
+  const v1::Failure* failure_to_converge(const Vm& vm) const;
+  // Whether the VM's policy allows a last resort, and nothing is known to stand in the way of that.
+  bool has_way_around(const v1::Failure& failure, const Vm& vm) const;
   // Unknown if nothing is declared, and the host has never sent.
   Rate rate_of(const Host& source) const { return slowest_limit(source).rate; }
 

@@ -12,6 +12,7 @@
 #include "control/migrations/schedule.h"
 #include "control/requests/calls.h"
 #include "control/requests/etags.h"
+#include "control/status/drain_rules.h"
 #include "control/status/reboot_safety.h"
 #include "hypervisor/backends.h"
 #include "migration/ownership/generations.h"
@@ -61,6 +62,10 @@ std::string describe_attempt(const v1::Progress& progress, uint32_t attempts, do
       std::max(0.0, 100 * (1 - Bytes{progress.left_bytes()}.real() / Bytes{progress.total_bytes()}.real()));
   if (percent + 1 > percent_shown) return progress.waiting_for();
   return fmt::format("it began again, and attempt {} is {:.0f}% done: {}", attempts, percent, progress.waiting_for());
+}
+
+std::string wait_for_shutdown(const std::string& destination) {
+  return fmt::format("waiting for the VM to shut down, so that it can start on {}", destination);
 }
 
 }  // namespace
@@ -156,7 +161,11 @@ v1::Vm Views::of(const Vm& vm) const {
   if (!hypervisor::is_real_guest(vm.record.spec())) view.set_earlier_journals(vm.record.earlier_journals_size());
   view.set_etag(etag_of(vm, context_));
   if (vm.record.has_policy()) *view.mutable_policy() = vm.record.policy();
-  if (auto move = planned_move_of(vm, context_)) *view.mutable_planned_move() = *std::move(move);
+  const auto next_move_in = [&](const Drain& drain) {
+    const Standing standing = standing_of(vm, drain, context_, placement_);
+    return NextMove{wait_for_schedule(vm, drain, standing, context_), standing.method};
+  };
+  if (auto move = planned_move_of(vm, next_move_in, context_)) *view.mutable_planned_move() = *std::move(move);
   if (!context_.is_current(vm.record)) {
     view.set_waiting_for(wait_after_restore(vm));
   } else if (const cluster::ClaimObstacle* obstacle = reports_.claim_obstacle(vm)) {
@@ -180,6 +189,9 @@ v1::Vm Views::of(const Vm& vm) const {
       *view.mutable_waiting_for() += fmt::format(". Since it is stopped, `baton migrate {}` needs no fence", vm.name);
   } else if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) {
     view.set_waiting_for(std::move(wait));
+  } else if (const std::string& to = migration::restart_destination(vm.record);
+             !to.empty() && migration::is_asked_to_shut_down(vm.record)) {
+    view.set_waiting_for(wait_for_shutdown(to));
   } else if (vm.record.power() == cluster::VmRecord::SHUT_DOWN && view.state() != v1::Vm::STOPPED) {
     view.set_waiting_for("waiting for its guest to shut down; `baton vm stop --force` cuts its power");
   } else if (!vm.record.start_failures().empty()) {
@@ -243,8 +255,10 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
     const Duration wait = wait_for_schedule(vm, migration.record, context_);
     if (wait > 0s) return "waiting: " + describe_wait(vm, wait, context_);
   }
+  if (migration.record.ends_epoch() == vm.record.epoch()) return wait_for_shutdown(to);
   if (const auto blocker = awaited_blocker(vm, context_, reports_)) return blocker->failure.detail();
   if (migration.record.restarts()) return "waiting for the VM to boot";
+  if (migration.stored().method() == v1::METHOD_RESTART) return "making sure that another host could start the VM";
   if (std::string wait = wait_for_cleanup(migration, vm, fleet_, placement_); !wait.empty()) return wait;
   if (std::string wait = migration.record.pinned() ? "" : wait_for_room(vm); !wait.empty()) return wait;
   if (migration.stored().attempts() > 0) return "waiting for its next attempt, and a destination with room";

@@ -3,12 +3,15 @@
 
 #include "control/condition/blockers.h"
 #include "control/hosts/unrecorded.h"
+#include "control/migrations/recovery.h"
 #include "control/migrations/schedule.h"
+#include "control/migrations/vm_policy.h"
 #include "control/status/drain_forecast.h"
 #include "control/status/drain_rules.h"
 #include "control/status/feasibility.h"
 #include "control/status/views.h"
 #include "migration/guest_loss.h"
+#include "migration/ownership/record.h"
 #include "migration/warnings.h"
 
 namespace baton::control {
@@ -36,6 +39,9 @@ void add_blocker(v1::Drain& view, const std::string& vm, const Host& host, const
 
 // Hosts word the failures, and a gRPC client takes 4 MiB at most. The counts stay whole.
 void shorten(v1::Drain& view) {
+  while (!view.last_resorts().empty() && Bytes{view.ByteSizeLong()} > kLargestView) {
+    view.mutable_last_resorts()->DeleteSubrange(view.last_resorts_size() / 2, (view.last_resorts_size() + 1) / 2);
+  }
   while (!view.blockers().empty() && Bytes{view.ByteSizeLong()} > kLargestView) {
     view.mutable_blockers()->DeleteSubrange(view.blockers_size() / 2, (view.blockers_size() + 1) / 2);
   }
@@ -145,7 +151,26 @@ bool has_landed_on(const Names& hosts, const Migration& migration, const Fleet& 
 
 // One that is on its way here will have to leave again.
 bool is_arriving(const Vm& vm, const Host& host, const Drain& drain) {
-  return vm.record.attempt().destination() == host.name && !drain.hosts.contains(vm.owner->name);
+  const bool restarts_here =
+      migration::is_asked_to_shut_down(vm.record) && migration::restart_destination(vm.record) == host.name;
+  return (vm.record.attempt().destination() == host.name || restarts_here) && !drain.hosts.contains(vm.owner->name);
+}
+
+void count_last_resort(v1::Drain& view, v1::MoveMethod method) {
+  if (method == v1::METHOD_RESTART) view.set_vms_restarted(view.vms_restarted() + 1);
+  if (method == v1::METHOD_LONG_PAUSE) view.set_vms_paused_long(view.vms_paused_long() + 1);
+}
+
+// For a dry run.
+void add_last_resort(v1::Drain& view, const Vm& vm, const Host& host, const v1::Failure& failure) {
+  const v1::MoveMethod method = last_resort_of(vm.record.policy());
+  count_last_resort(view, method);
+  if (view.last_resorts_size() == kMostBlockers) return;
+  v1::LastResort& entry = *view.add_last_resorts();
+  entry.set_vm(vm.name);
+  entry.set_host(host.name);
+  entry.set_method(method);
+  *entry.mutable_failure() = failure;
 }
 
 // The slowest host sets the time.
@@ -180,6 +205,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
   for (const cluster::Copy& copy : unrecorded_on(host, context_)) {
     if (awaits_owner(host, copy, context_)) census.not_found = fleet_.vm(copy.vm());
   }
+  if (host.owned == 0 && unrecorded_on(host, context_).empty()) view.set_hosts_emptied(view.hosts_emptied() + 1);
   DrainForecast::Work work;
   for (const Vm* vm : host.vms) {
     // If it comes from a host that was undrained meanwhile, it is in that host's count until it lands.
@@ -202,11 +228,11 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
       if (is_stuck(*vm, report.progress)) census.stuck = vm;
       work.reported_at = std::max(work.reported_at, report.heard_at);
       census.percent_moving += report.percent_done;
-    } else if (const Standing standing = standing_of(*vm, drain, fleet_, placement_); standing.blocked_by) {
+    } else if (const Standing standing = standing_of(*vm, drain, context_, placement_); standing.blocked_by) {
       add_blocker(view, vm->name, host, *standing.blocked_by);
       if (awaits_room(drain, standing)) census.without_room = vm;
     } else {
-      const Duration wait = wait_for_schedule(*vm, drain, context_);
+      const Duration wait = wait_for_schedule(*vm, drain, standing, context_);
       if (wait == 0s) census.queued = vm;
       if (wait > 0s && (!census.not_due || wait < census.due_in)) {
         census.not_due = vm;
@@ -235,6 +261,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     if (std::ranges::count(drain.record.undrained_arrivals(), name) > 0) continue;
     view.set_vms_total(view.vms_total() + 1);
     completed ? view.set_vms_moved(view.vms_moved() + 1) : view.set_vms_moving(view.vms_moving() + 1);
+    if (completed) count_last_resort(view, migration.method());
     if (!completed) census.percent_moving += reports_.of_migration(name).percent_done;
   }
 }
@@ -287,7 +314,7 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
   }
   if (!census.queued) return "waiting for a VM that is on its way to one of its hosts";
   const Vm& vm = *census.queued;
-  if (standing_of(vm, drain, fleet_, placement_).retry_at > context_.clock.now_ms())
+  if (standing_of(vm, drain, context_, placement_).retry_at > context_.clock.now_ms())
     return fmt::format("waiting to try VM {} again", vm.name);
   if (placement_.choose(Wish::to_migrate(vm, fleet_)).host)
     return fmt::format("waiting for the planner to get to VM {}, for which there is room", vm.name);
@@ -310,6 +337,7 @@ const v1::Drain& Views::recount(const Drain& drain) const {
   Census census{.view = drain.stored(), .forecast = {context_, reports_, drain}};
   census.view.set_vms_total(drain.record.undrained_vms_total());
   census.view.set_vms_moved(drain.record.undrained_vms_moved());
+  census.view.set_hosts_emptied(0);
   for (const std::string& name : drain.record.undrained_migrations()) {
     const Migration* migration = fleet_.migration(name);
     if (!migration) continue;
@@ -411,9 +439,10 @@ Duration Views::standstill_of(const Drain& drain) const {
     for (const Vm* vm : fleet_.hosts().at(name).vms) {
       if (vm->owner->name != name) continue;
       const Standing standing =
-          vm->record.migration().empty() ? standing_of(*vm, drain, fleet_, placement_) : Standing{};
+          vm->record.migration().empty() ? standing_of(*vm, drain, context_, placement_) : Standing{};
       if (standing.blocked_by && !awaits_room(drain, standing)) continue;
-      longest_due = std::max(longest_due.value_or(0s), time_due(*vm, drain, context_));
+      const bool is_due = wait_for_schedule(*vm, drain, standing, context_) == 0s;
+      longest_due = std::max(longest_due.value_or(0s), is_due ? time_due(*vm, drain, context_) : 0s);
       if (longest_due >= context_.clock.since(moved_at)) return context_.clock.since(moved_at);
     }
   }
@@ -461,6 +490,7 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, Feasibility& fea
   drain.set_vms_total(landing.size());
   drain.set_state(v1::Drain::DRY_RUN);
   const auto for_all = quorum_.is_lost() ? std::optional{voters_are_away(quorum_)} : std::nullopt;
+  Names not_emptied;
   const auto add_foreseen = [&](const Vm& vm, const Host& host, v1::Failure failure) {
     if (landing.contains(vm.name) && !is_in_doubt(vm)) {
       *failure.mutable_detail() +=
@@ -468,10 +498,14 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, Feasibility& fea
                       vm.record.attempt().destination());
     }
     add_blocker(drain, vm.name, host, failure);
+    not_emptied.insert(host.name);
   };
   std::set<const Vm*> judged;
   for (const auto& [vm, failure] : placement_.rehearse(hosts, landing)) {
-    if (can_leave_its_host(*vm) && judged.insert(vm).second) add_foreseen(*vm, *vm->owner, failure);
+    if (!can_leave_its_host(*vm) || !judged.insert(vm).second) continue;
+    const bool has_way_out =
+        !for_all && feasibility.has_way_around(failure, *vm) && could_start_beyond(hosts, *vm, context_, placement_);
+    has_way_out ? add_last_resort(drain, *vm, *vm->owner, failure) : add_foreseen(*vm, *vm->owner, failure);
   }
   for (const auto& name : hosts) {
     const Host& host = *fleet_.host(name);
@@ -483,11 +517,20 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, Feasibility& fea
       const bool may_land = host.up() && landing.contains(vm->name) && (vm->owner->up() || is_in_doubt(*vm));
       if ((vm->owner != &host && !may_land) || !judged.insert(vm).second) continue;
       const auto obstacle = for_all && can_leave_its_host(*vm) ? for_all : feasibility.obstacle_to(*vm, host);
-      if (obstacle) add_foreseen(*vm, host, *obstacle);
+      const v1::Failure* failure = obstacle ? &*obstacle : feasibility.failure_to_converge(*vm);
+      if (failure && !for_all && feasibility.has_way_around(*failure, *vm)) {
+        add_last_resort(drain, *vm, host, *failure);
+      } else if (obstacle) {
+        add_foreseen(*vm, host, *obstacle);
+      } else if (last_resort_of(vm->record.policy()) != v1::METHOD_LIVE) {
+        drain.set_vms_allowing_last_resort(drain.vms_allowing_last_resort() + 1);
+      }
     }
+    if (!unrecorded_on(host, context_).empty()) not_emptied.insert(name);
     drain.set_vms_total(drain.vms_total() + host.owned);
     allow_for(drain, bytes, lower(reports_.link_rate(name), feasibility.rate_of(host)));
   }
+  drain.set_hosts_emptied(std::ranges::count_if(hosts, [&](const auto& name) { return !not_emptied.contains(name); }));
   shorten(drain);
   return drain;
 }

@@ -92,6 +92,8 @@ void Recorder::on_note(const Subject& subject, std::string_view event, std::stri
     history_.record(Time::clock::now(), "claim_refused",
                     {{"vm", subject.vm.value}, {"host", host_.value}, {"detail", detail}});
   }
+  if (event == "shut_down")
+    history_.record(Time::clock::now(), "shut_down", {{"vm", subject.vm.value}, {"host", host_.value}});
   const bool is_refusal = event == "message_refused" || event == "call_failed";
   const bool needs_operator = is_refusal || event == "agent_refused" || event == "livelock_likely" ||
                               event == "storage_unusable" || event.starts_with("claim_");

@@ -105,7 +105,7 @@ class Backend {
   virtual void on_appended(const journal::Appended& /*appended*/) {}
   virtual void on_checkpoint(Bytes /*allowance*/) {}
   // For a real guest.
-  virtual void on_shut_down() {}
+  virtual void on_power_button(bool /*pressed*/) {}
 };
 
 }  // namespace baton::handover

@@ -17,8 +17,8 @@ void Handover::on_command(const vm::Command& command) {
     backend_.on_appended(command.appended());
   } else if (command.has_checkpoint()) {
     backend_.on_checkpoint(Bytes{command.checkpoint().bytes()});
-  } else if (command.has_shut_down()) {
-    backend_.on_shut_down();
+  } else if (command.has_shut_down() || command.has_keep_running()) {
+    backend_.on_power_button(command.has_shut_down());
   } else if (command.has_describe()) {
     describe();
   } else if (command.has_ping()) {

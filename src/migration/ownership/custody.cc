@@ -146,7 +146,7 @@ void Custody::on_found(Time now, const vm::Standing& standing, Actions& actions)
   // Its channel closed, so whatever it was told and has not answered must be said again.
   actions.note(standing.gave_up_to() ? "redialled_given_up" : "redialled");
   renouncing_ = reinstated_ = 0;
-  asked_to_shut_down_ = false;
+  presses_power_button_.reset();
   if (source_) source_->on_redialled(now, standing, actions);
 }
 
@@ -181,6 +181,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
     journal_is_old_ = false;
   }
   if (process_ != Process::kDying) actions.note("process_lost", trouble_);
+  if (process_ == Process::kDying && is_asked_to_shut_down(record())) actions.note("shut_down");
   lose_attempt(actions);
   // One death without a word may be chance, so only the next is backed off from.
   if (process_ == Process::kSilent && newest_epoch_started_ != 0 && trouble_.empty()) {
@@ -198,7 +199,8 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   identified_.reset();
   take_off_list();
   renouncing_ = renounced_ = 0;
-  asked_to_shut_down_ = unresponsive_ = false;
+  presses_power_button_.reset();
+  unresponsive_ = false;
   journal_.on_vm_exit();
 }
 

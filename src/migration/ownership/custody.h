@@ -201,7 +201,8 @@ class Custody {
   uint64_t failed_epoch_ = 0;
   bool journal_is_old_ = false;
   std::string trouble_;
-  bool asked_to_shut_down_ = false;
+  // As the process was last told.
+  std::optional<bool> presses_power_button_;
   bool power_is_cut_ = false;
   // The attempt whose copy of a real guest never ran here, until another begins.
   uint64_t never_ran_ = 0;

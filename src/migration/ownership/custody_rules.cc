@@ -16,6 +16,10 @@ constexpr uint32_t kStartsBeforeReport = 3;
 // Outlasts a restart of the storage's server, and leaves time to run a VM elsewhere within 30 s of a fence.
 constexpr Duration kStartWaitsForStorage = 20s;
 
+const char* who_restarted(const cluster::VmRecord& record) {
+  return is_asked_to_shut_down(record) ? "a drain restarted the VM" : "an operator restarted the VM";
+}
+
 std::optional<cluster::Ending> reason_to_refuse(const HostFacts& host, const v1::VmSpec& spec) {
   if (const std::string backend = hypervisor::backend_of(spec); !hypervisor::has_backend(host.spec, backend)) {
     return failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
@@ -45,7 +49,7 @@ Custody::Wish Custody::reconcile(Time now, Actions& actions) {
   if (process_ == Process::kSilent && is_this_vm && record().deleting()) kill("the VM is being deleted", actions);
   if (process_ == Process::kSilent && is_this_vm) follow_power_cut(actions);
   if (process_ == Process::kSilent && is_this_vm && identified_ && identified_->epoch() == record().restart_epoch())
-    kill("an operator restarted the VM", actions);
+    kill(who_restarted(record()), actions);
   return std::nullopt;
 }
 
@@ -255,9 +259,12 @@ bool Custody::restart_is_ordered() const {
 
 void Custody::follow_power(Time now, Actions& actions) {
   if (restart_is_ordered() && claim_.is_checking() && claim_.has_heard_lately(now))
-    kill("an operator restarted the VM", actions);
-  if (record().power() != cluster::VmRecord::SHUT_DOWN) return;
-  if (!std::exchange(asked_to_shut_down_, true)) actions.to_vm({}).mutable_shut_down();
+    kill(who_restarted(record()), actions);
+  const bool presses = record().power() == cluster::VmRecord::SHUT_DOWN;
+  // An earlier agent may have begun what has since been called off.
+  if (!presses && !is_asked_to_shut_down(record())) return;
+  if (std::exchange(presses_power_button_, presses) == presses) return;
+  presses ? actions.to_vm({}).mutable_shut_down() : actions.to_vm({}).mutable_keep_running();
 }
 
 void Custody::follow_power_cut(Actions& actions) {

@@ -11,6 +11,8 @@ namespace baton::migration {
 namespace {
 
 constexpr int kForebearsKept = 8;
+// A host may say anything.
+constexpr uint64_t kLongestNoticeMs = uint64_t{30} * 24 * 3600 * 1000;
 
 cluster::BackedUpGuest describe_guest(const cluster::VmRecord& record) {
   // The newest claim may be from before an earlier recovery. Epochs count on through those.
@@ -25,6 +27,18 @@ cluster::BackedUpGuest describe_guest(const cluster::VmRecord& record) {
   if (is_stopped || record.first_epoch() != 0 || record.epoch_run() != 0) guest.set_stopped(is_stopped);
   if (is_stopped || record.first_epoch() != 0) guest.set_epoch(is_stopped ? record.epoch() : record.first_epoch());
   return guest;
+}
+
+// Either may be the newer, and the owner may have taken back in that one what the other allows.
+void keep_last_resort_of_both(v1::VmPolicy& policy, const v1::VmPolicy& other) {
+  const uint32_t longest_pause_ms = std::min(policy.longest_pause_ms(), other.longest_pause_ms());
+  const bool agree = policy.when_stuck() == other.when_stuck() &&
+                     (policy.when_stuck() != v1::VmPolicy::PAUSE || longest_pause_ms != 0);
+  if (!agree) policy.clear_when_stuck();
+  policy.set_longest_pause_ms(agree ? longest_pause_ms : 0);
+  const bool restarts = policy.when_stuck() == v1::VmPolicy::RESTART;
+  policy.set_restart_notice_ms(
+      restarts ? std::max(policy.restart_notice_ms(), std::min(other.restart_notice_ms(), kLongestNoticeMs)) : 0);
 }
 
 }  // namespace
@@ -59,6 +73,9 @@ void make_current(cluster::VmRecord& record, const cluster::StorePosition& prese
 void recover_from_backup(cluster::VmRecord& record, const cluster::StorePosition& present, uint64_t lineage,
                          bool hosts_heed_backup) {
   if (has_old_journal(record)) record.clear_start_failures();
+  // An operator may have stopped it since.
+  call_off_shutdown(record);
+  record.clear_shutdown_epoch();
   cluster::BackedUpGuest guest = describe_guest(record);
   make_current(record, present, lineage);
   if (!hypervisor::is_real_guest(record.spec())) return;
@@ -81,7 +98,11 @@ void discard_attempts(cluster::VmRecord& record) {
   record.clear_attempt();
   record.clear_leftovers();
   record.clear_fallback();
+  call_off_shutdown(record);
+  // The guest may still be shutting down.
+  const uint64_t asked = record.shutdown_epoch();
   withdraw_restart(record);
+  record.set_shutdown_epoch(asked);
 }
 
 bool describes(const cluster::VmRecord& record, const std::string& host, const cluster::Copy& copy) {
@@ -135,6 +156,8 @@ void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, con
   record.clear_start_failures();
   // Any order to stop may have been for an earlier process.
   record.set_power(cluster::VmRecord::ON);
+  if (!is_asked_to_shut_down(record)) record.clear_shutdown_epoch();
+  if (record.has_policy() && copy.has_policy()) keep_last_resort_of_both(*record.mutable_policy(), copy.policy());
   record.add_earlier_journals(record.journal());
   record.set_journal(std::ranges::max(record.earlier_journals()) + 1);
 }

@@ -214,14 +214,15 @@ bool start_failed(VmRecord& record, const HostName& host, RunNumber run, const C
   return true;
 }
 
-// Its next process is a boot that an operator asked for, and no restart.
+// Its next process is a boot that an operator asked for, and no restart; unless it was a drain that shut it down.
 bool powered_off(VmRecord& record, const HostName& host, const Change& change) {
   // Nobody could start a simulated VM again.
   if (!hypervisor::is_real_guest(record.spec())) return false;
   if (!host.is(record.owner()) || record.has_attempt() || record.epoch() != change.epoch()) return false;
+  const bool starts_again = is_asked_to_shut_down(record);
   raise_epoch(record, host, RunNumber{});
-  record.set_first_epoch(record.epoch());
-  record.set_power(VmRecord::OFF);
+  record.set_first_epoch(starts_again ? change.epoch() : record.epoch());
+  record.set_power(starts_again ? VmRecord::ON : VmRecord::OFF);
   record.clear_start_failures();
   return true;
 }
@@ -289,9 +290,14 @@ bool is_to_restart(const VmRecord& record) {
   return record.restart_epoch() != 0 && record.restart_epoch() == record.epoch();
 }
 
+bool is_asked_to_shut_down(const VmRecord& record) {
+  return record.shutdown_epoch() != 0 && record.shutdown_epoch() == record.epoch();
+}
+
 // A controller of an earlier version leaves the field as it is when the epoch rises.
 const std::string& restart_destination(const VmRecord& record) {
-  return (is_to_restart(record) ? record : VmRecord::default_instance()).restart_host();
+  return (is_to_restart(record) || is_asked_to_shut_down(record) ? record : VmRecord::default_instance())
+      .restart_host();
 }
 
 bool may_have_run_elsewhere(const VmRecord& record, uint64_t attempt) {
@@ -329,6 +335,10 @@ bool apply_fence(VmRecord& record, const HostName& host) {
     record.clear_fallback();
     changed = true;
   }
+  if (host.is(record.owner()) && is_asked_to_shut_down(record) && record.power() != VmRecord::ON) {
+    call_off_shutdown(record);
+    changed = true;
+  }
   if (!restart_destination(record).empty() && (host.is(record.restart_host()) || host.is(record.owner()))) {
     record.clear_restart_host();
     changed = true;
@@ -359,12 +369,42 @@ void withdraw_restart(VmRecord& record) {
   record.clear_restart_epoch();
   record.clear_restart_elsewhere();
   record.clear_restart_host();
+  record.clear_shutdown_epoch();
+}
+
+void order_shutdown(VmRecord& record, const HostName& host) {
+  record.set_shutdown_epoch(record.epoch());
+  record.set_restart_host(host.value);
+  hypervisor::is_real_guest(record.spec()) ? record.set_power(VmRecord::SHUT_DOWN)
+                                           : record.set_restart_epoch(record.epoch());
+}
+
+void call_off_shutdown(VmRecord& record) {
+  if (!is_asked_to_shut_down(record)) return;
+  if (!hypervisor::is_real_guest(record.spec())) return withdraw_restart(record);
+  record.clear_restart_host();
+  record.set_power(VmRecord::ON);
+}
+
+bool finish_shutdown(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  const HostName destination{restart_destination(record)};
+  if (!is_asked_to_shut_down(record) || destination.value.empty()) return false;
+  const bool has_left = change.kind() == Change::POWERED_OFF
+                            ? powered_off(record, host, change) && reassign(record, destination)
+                            : !hypervisor::is_real_guest(record.spec()) && restart_elsewhere(record, host, run, change);
+  if (!has_left) return false;
+  record.set_newly_placed(true);
+  record.set_fallback(host.value);
+  return true;
 }
 
 bool reassign(VmRecord& record, const HostName& host) {
   if (record.has_attempt() || host.is(record.owner())) return false;
   const bool never_booted = record.epoch() == record.first_epoch();
+  // The new owner may find on the storage that the guest had obeyed.
+  const bool was_asked = is_asked_to_shut_down(record) && hypervisor::is_real_guest(record.spec());
   raise_epoch(record, host, RunNumber{});
+  if (was_asked) record.set_shutdown_epoch(record.epoch());
   if (never_booted) record.set_first_epoch(record.epoch());
   return true;
 }

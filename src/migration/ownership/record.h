@@ -41,7 +41,9 @@ bool is_down_after_failed_start(const cluster::VmRecord& record);
 bool is_powered_off(const cluster::VmRecord& record);
 // An operator wants its present process ended, and another started.
 bool is_to_restart(const cluster::VmRecord& record);
-// The other host that keeps room for that; empty if none does.
+// A migration has asked for its present process to end, so that it can start on another host.
+bool is_asked_to_shut_down(const cluster::VmRecord& record);
+// The other host that keeps room for either; empty if none does.
 const std::string& restart_destination(const cluster::VmRecord& record);
 // Of an attempt that was refused: whether its destination may have run the VM before that.
 bool may_have_run_elsewhere(const cluster::VmRecord& record, uint64_t attempt);
@@ -62,6 +64,13 @@ bool decline_restart(cluster::VmRecord& record, const HostName& host, RunNumber 
 // Answers such a RECOVER by handing the VM to its restart_destination(), if it has one.
 bool restart_elsewhere(cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change);
 void withdraw_restart(cluster::VmRecord& record);
+// Asks a real guest to shut down, or has a simulated VM's process ended, which loses nothing. `host` keeps room for it.
+void order_shutdown(cluster::VmRecord& record, const HostName& host);
+// A real guest may have heard the request already. So if it does shut down, it is still started again.
+void call_off_shutdown(cluster::VmRecord& record);
+// Answers its host's word that the process has ended by handing the VM to its restart_destination(), with that host as
+// its fallback.
+bool finish_shutdown(cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change);
 // Hands a VM with no open attempt to another host, which recovers it from the journal. The same transaction
 // must check that its owner is still fenced, unless is_down_after_failed_start().
 bool reassign(cluster::VmRecord& record, const HostName& host);

@@ -73,7 +73,7 @@ class Machine {
   bool running() const { return running_ && !stopping_ && !continuing_; }
   // It has owed an answer for kLongestSilenceOfQemu. That ends an attempt, but never the guest.
   bool hangs() const { return Time::clock::now() >= hangs_at(); }
-  void shut_down() { press_power_button_at_ = Time::clock::now(); }
+  void keep_pressing_power_button(bool on) { press_power_button_at_ = on ? Time::clock::now() : kNever; }
 
   // `command` is migrate or migrate-incoming, and QEMU gets a copy of the socket for it.
   void migrate(const std::string& command, const Descriptor& socket);
