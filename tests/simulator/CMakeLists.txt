@@ -6,7 +6,7 @@ baton_library(baton_simulator
   SOURCES alone.cc campaign.cc rollout_trial.cc scenario.cc store_mistake_trial.cc trial.cc
           actors/absences.cc actors/faults.cc actors/liar.cc actors/lost_quorum.cc actors/operator.cc actors/runbook.cc
           actors/rollout_workers.cc actors/store_mistakes.cc actors/storm.cc actors/tenants.cc
-          actors/hedged_reader.cc
+          actors/hedged_reader.cc actors/stuck_vms.cc checkers/last_resort_checker.cc
           checkers/policy_checker.cc checkers/rollout_checker.cc
           checkers/cap_usage.cc checkers/claim_checker.cc checkers/clock_checker.cc checkers/copy_checker.cc
           checkers/drain_checker.cc checkers/gate_checker.cc checkers/generation_checker.cc checkers/journal_checker.cc
@@ -26,7 +26,7 @@ baton_test(simulator_test SLOW
           scenarios/default_deadline_test.cc scenarios/livelock_warning_test.cc
           scenarios/deadline_test.cc scenarios/journal_checker_test.cc scenarios/late_attempt_test.cc
           scenarios/lossy_pause_test.cc scenarios/migration_checker_test.cc scenarios/pause_budget_test.cc
-          scenarios/phases_test.cc scenarios/restore_test.cc
+          scenarios/last_resort_test.cc scenarios/phases_test.cc scenarios/restore_test.cc
           scenarios/resume_test.cc scenarios/returning_hosts_test.cc scenarios/rollback_test.cc
           scenarios/rollout_pace_test.cc scenarios/rollout_test.cc
           scenarios/shared_network_test.cc scenarios/simulator_test.cc scenarios/slow_devices_test.cc scenarios/stage.cc

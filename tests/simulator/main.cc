@@ -44,6 +44,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--rollouts", [&] { campaign.trial = baton::simulator::run_rollout_trial; },
       "Run the trials of rollouts and policies. Give this to replay one, too");
+  app.add_flag_callback(
+      "--last-resorts", [&] { campaign.trial = baton::simulator::run_last_resort_trial; },
+      "Run trials in which VMs get long pauses and restarts. Give this to replay one, too");
   app.add_option("--first-seed", campaign.first_seed, "Seeds count up from this");
   app.add_option("--most-failures", campaign.most_failures, "Stop once this many seeds have failed");
   app.add_option("--ignore", campaign.ignored, "Go on past findings of these kinds, to see what they lead to")

@@ -50,8 +50,8 @@ Scenario draw_crowded_scenario(uint64_t seed) {
 
 class RolloutTrial {
  public:
-  RolloutTrial(uint64_t seed, Tracing tracing)
-      : scenario_(draw_crowded_scenario(seed)), world_(scenario_.fleet, seed, tracing) {}
+  RolloutTrial(Scenario scenario, uint64_t seed, Tracing tracing)
+      : scenario_(std::move(scenario)), world_(scenario_.fleet, seed, tracing) {}
 
   TrialResult run() {
     demand(10s, "the hosts have not joined", [this] {
@@ -230,7 +230,11 @@ class RolloutTrial {
 }  // namespace
 
 TrialResult run_rollout_trial(uint64_t seed, Tracing tracing) {
-  return RolloutTrial(seed, tracing).run();
+  return RolloutTrial(draw_crowded_scenario(seed), seed, tracing).run();
+}
+
+TrialResult run_rollout_trial_with_last_resorts(uint64_t seed, Tracing tracing) {
+  return RolloutTrial(with_last_resorts(draw_crowded_scenario(seed), seed), seed, tracing).run();
 }
 
 }  // namespace baton::simulator

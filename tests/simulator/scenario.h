@@ -32,6 +32,7 @@ struct Scenario {
   // The last few of the fleet's hosts, which stay away for much of a trial. See absences.h.
   size_t spare_hosts = 0;
   bool has_liar = false;
+  bool has_last_resorts = false;
   // For how long operators ask for things, and faults strike.
   Duration storm{};
   Duration request_every{};
@@ -39,5 +40,8 @@ struct Scenario {
 
 // `unreliable`: the chance of spare hosts, and that of a liar.
 Scenario draw_scenario(uint64_t seed, double unreliable);
+// Makes many of its VMs unable to move live, and has most of all VMs allow a long pause or a restart.
+Scenario with_last_resorts(Scenario scenario, uint64_t seed);
+void draw_last_resort(Random& random, v1::VmPolicy& policy);
 
 }  // namespace baton::simulator

@@ -11,10 +11,12 @@
 #include "tests/simulator/actors/runbook.h"
 #include "tests/simulator/actors/store_mistakes.h"
 #include "tests/simulator/actors/storm.h"
+#include "tests/simulator/actors/stuck_vms.h"
 #include "tests/simulator/checkers/claim_checker.h"
 #include "tests/simulator/checkers/gate_checker.h"
 #include "tests/simulator/checkers/generation_checker.h"
 #include "tests/simulator/checkers/journal_checker.h"
+#include "tests/simulator/checkers/last_resort_checker.h"
 #include "tests/simulator/trial.h"
 #include "tests/simulator/world/voters.h"
 
@@ -25,11 +27,12 @@ using control::Api;
 using Complaint = std::optional<std::string>;
 
 constexpr Duration kTimeToSettle = 400s;
+constexpr double kUnreliable = 0.4;
 
 class StoreMistakeTrial {
  public:
-  StoreMistakeTrial(uint64_t seed, Tracing tracing)
-      : scenario_(draw_scenario(seed, 0.4)), world_(scenario_.fleet, seed, tracing) {
+  StoreMistakeTrial(Scenario scenario, uint64_t seed, Tracing tracing)
+      : scenario_(std::move(scenario)), world_(scenario_.fleet, seed, tracing) {
     world_.log.waive("promise 6");
   }
 
@@ -41,6 +44,7 @@ class StoreMistakeTrial {
     people_.keep_vms();
     world_.run_for(3s);
     people_.work_until(end);
+    stuck_vms_.work_until(end);
     if (world_.random.chance(0.7)) storm_.rage_until(end);
     if (world_.random.chance(0.5)) resolve_vms_until(end);
     for (int made = 0; made < count && !world_.log.violation(); ++made) {
@@ -309,6 +313,7 @@ class StoreMistakeTrial {
 
   Scenario scenario_;
   World world_;
+  LastResortChecker last_resorts_{world_, [this](const Place& place) { survival_.allow_to_end(place); }};
   GateChecker gates_{world_};
   SurvivalChecker survival_{world_};
   GenerationChecker generations_{world_};
@@ -321,13 +326,18 @@ class StoreMistakeTrial {
   StoreMistakes mistakes_{world_};
   Absences absences_{world_, scenario_};
   LostQuorum lost_quorum_{world_, absences_};
+  StuckVms stuck_vms_{world_, scenario_};
   Liar liar_{world_, scenario_};
 };
 
 }  // namespace
 
 TrialResult run_store_mistake_trial(uint64_t seed, Tracing tracing) {
-  return StoreMistakeTrial(seed, tracing).run();
+  return StoreMistakeTrial(draw_scenario(seed, kUnreliable), seed, tracing).run();
+}
+
+TrialResult run_store_mistake_trial_with_last_resorts(uint64_t seed, Tracing tracing) {
+  return StoreMistakeTrial(with_last_resorts(draw_scenario(seed, kUnreliable), seed), seed, tracing).run();
 }
 
 }  // namespace baton::simulator

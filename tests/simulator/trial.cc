@@ -7,6 +7,7 @@
 #include "tests/simulator/actors/liar.h"
 #include "tests/simulator/actors/lost_quorum.h"
 #include "tests/simulator/actors/storm.h"
+#include "tests/simulator/actors/stuck_vms.h"
 #include "tests/simulator/checkers/checkers.h"
 #include "tests/simulator/world/voters.h"
 
@@ -17,13 +18,16 @@ namespace {
 constexpr Duration kTimeToRunAgain = 5s;
 // A drain may try each of a host's VMs in turn, up to its deadline.
 constexpr Duration kTimeToSettle = 400s;
+constexpr double kUnreliable = 0.2;
 
 // What is still wrong, if anything.
 using Complaint = std::optional<std::string>;
 
 class Trial {
  public:
-  Trial(uint64_t seed, Tracing tracing) : scenario_(draw_scenario(seed, 0.2)), world_(scenario_.fleet, seed, tracing) {
+  Trial(Scenario scenario, uint64_t seed, Tracing tracing)
+      : scenario_(std::move(scenario)), world_(scenario_.fleet, seed, tracing) {
+    if (scenario_.has_last_resorts) checkers_.migrations.set_fair_deadline(from_ms(scenario_.settings.deadline_ms()));
     for (const Scenario::Vm& vm : scenario_.vms) {
       if (vm.easy) checkers_.migrations.expect_to_complete(vm.name);
     }
@@ -33,6 +37,7 @@ class Trial {
     boot();
     const Time end = world_.now() + scenario_.storm;
     people_.work_until(end);
+    stuck_vms_.work_until(end);
     storm_.rage_until(end);
     for (Host* spare : absences_.spares()) {
       // One with slots that had to come back for its vote may have VMs by now.
@@ -74,7 +79,9 @@ class Trial {
     if (lost) mend_a_lost_quorum();
     demand(lost ? kTimeToRunAgain : due - world_.now(), [this] { return not_running(); });
     const auto has_slots = [](const Host* spare) { return spare->away() && spare->slots() > 0; };
-    const auto undone = [this] { return people_.idle() ? unfinished() : "a request is not answered"; };
+    const auto undone = [this] {
+      return people_.idle() && stuck_vms_.idle() ? unfinished() : "a request is not answered";
+    };
     if (std::ranges::any_of(absences_.spares(), has_slots)) {
       // docs/limits.md: what has room only on an unreachable host waits for it, up to a limit.
       const bool finished = world_.run_until([&] { return !undone(); }, kTimeToSettle);
@@ -225,6 +232,7 @@ class Trial {
   World world_;
   Checkers checkers_{world_};
   Operator people_{world_, scenario_};
+  StuckVms stuck_vms_{world_, scenario_};
   Storm storm_{world_, people_};
   Absences absences_{world_, scenario_};
   LostQuorum lost_quorum_{world_, absences_};
@@ -236,7 +244,13 @@ class Trial {
 
 TrialResult run_trial(uint64_t seed, Tracing tracing) {
   if (seed % kSeedsForEachMistake == 0) return run_store_mistake_trial(seed, tracing);
-  return Trial(seed, tracing).run();
+  return Trial(draw_scenario(seed, kUnreliable), seed, tracing).run();
+}
+
+TrialResult run_last_resort_trial(uint64_t seed, Tracing tracing) {
+  if (seed % kSeedsForEachMistake == 0) return run_store_mistake_trial_with_last_resorts(seed, tracing);
+  if (seed % kSeedsForEachMistake == 1) return run_rollout_trial_with_last_resorts(seed, tracing);
+  return Trial(with_last_resorts(draw_scenario(seed, kUnreliable), seed), seed, tracing).run();
 }
 
 }  // namespace baton::simulator

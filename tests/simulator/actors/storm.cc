@@ -49,13 +49,16 @@ void Storm::on_phase(const HostName& host, const Subject& subject, v1::Phase pha
   strike_soon({host, subject.peer, subject.vm, v1::Phase_Name(phase)}, phase == v1::PHASE_PRECOPY ? 100ms : 5ms);
 }
 
-// An attempt in doubt, an adoption and a recovery are rare, so they are hit more often.
+// An attempt in doubt, an adoption, a shutdown and a recovery are rare, so they are hit more often.
 void Storm::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
   const bool asked = after.attempt().state() == cluster::Attempt::ASKED;
   const bool adopted = before.lineage() != after.lineage() && after.has_adopted();
   const bool recovered = !before.has_attempt() && before.epoch() != after.epoch();
-  if (!world_.random.chance(aimed_ * (asked || adopted || recovered ? 3 : 0.2))) return;
-  const HostName peer{after.has_attempt() ? after.attempt().destination() : after.ending().source()};
+  const bool shuts_down = before.shutdown_epoch() != after.shutdown_epoch();
+  if (!world_.random.chance(aimed_ * (asked || adopted || recovered || shuts_down ? 3 : 0.2))) return;
+  const HostName peer{shuts_down            ? after.restart_host()
+                      : after.has_attempt() ? after.attempt().destination()
+                                            : after.ending().source()};
   const HostName owner{after.owner()};
   strike_soon({owner, peer.value.empty() ? owner : peer, VmName{after.name()}, "after a write"}, 20ms);
 }

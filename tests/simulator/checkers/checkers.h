@@ -8,6 +8,7 @@
 #include "tests/simulator/checkers/gate_checker.h"
 #include "tests/simulator/checkers/generation_checker.h"
 #include "tests/simulator/checkers/journal_checker.h"
+#include "tests/simulator/checkers/last_resort_checker.h"
 #include "tests/simulator/checkers/migration_checker.h"
 #include "tests/simulator/checkers/reboot_checker.h"
 #include "tests/simulator/checkers/survival_checker.h"
@@ -16,7 +17,12 @@ namespace baton::simulator {
 
 struct Checkers {
   explicit Checkers(World& world)
-      : gates(world),
+      : last_resorts(world,
+                     [this](const Place& place) {
+                       copies.allow_to_end(place);
+                       survival.allow_to_end(place);
+                     }),
+        gates(world),
         copies(world),
         migrations(world),
         drains(world),
@@ -27,6 +33,7 @@ struct Checkers {
         journals(world),
         claims(world) {}
 
+  LastResortChecker last_resorts;
   GateChecker gates;
   CopyChecker copies;
   MigrationChecker migrations;

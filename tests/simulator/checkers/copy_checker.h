@@ -16,6 +16,7 @@ class CopyChecker final : public Witness {
   void on_confirmed(const Place& place, uint64_t sequence) override;
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
 
+  void allow_to_end(const Place& place) { vms_[place.vm].copies.erase(place.host); }
   std::optional<HostName> running_on(const VmName& vm) const;
   // How many inputs its running copy has applied, and how many it has confirmed.
   uint64_t applied(const VmName& vm) const;

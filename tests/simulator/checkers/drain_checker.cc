@@ -51,7 +51,7 @@ void DrainChecker::on_vm_record(const cluster::VmRecord& before, const cluster::
   for (const auto& entry : world_.records.hosts) {
     const std::string& host = entry.first;
     const auto takes_room = [&](const cluster::VmRecord& vm) {
-      return migration::names_host(vm, HostName{host}) || vm.fallback() == host;
+      return migration::names_host(vm, HostName{host}) || vm.fallback() == host || vm.restart_host() == host;
     };
     if (takes_room(before) || !takes_room(after)) continue;
     if (const std::string excess = world_.records.excess_on(host, takes_room); !excess.empty()) {
@@ -64,8 +64,9 @@ void DrainChecker::on_vm_record(const cluster::VmRecord& before, const cluster::
     // A failed migration leaves its VM where it was, and the drain has said that it could not move that one.
     if (before.fallback() == after.owner() && is_blocked(drain, after.name())) continue;
     // Its time limit passed while this VM was on its way, and it has said so.
-    if (drain.out_of_time() && before.attempt().destination() == after.owner() && is_blocked(drain, after.name()))
-      continue;
+    const bool was_on_its_way =
+        before.attempt().destination() == after.owner() || before.restart_host() == after.owner();
+    if (drain.out_of_time() && was_on_its_way && is_blocked(drain, after.name())) continue;
     world_.log.violate("drain", "{} has come to {}, which {} has emptied", after.name(), after.owner(), name);
   }
 }

@@ -153,6 +153,9 @@ void MigrationChecker::on_migration(const v1::Migration& before, const v1::Migra
   migration.vm = VmName{after.vm()};
   migration.deadline = std::max(migration.deadline, from_ms(after.settings().deadline_ms()));
   if (!migration.started && after.state() != v1::Migration::QUEUED) migration.started = world_.now();
+  // An easy VM is not promised to move within its owner's limits, or a deadline that is meant to be missed.
+  const bool is_hurried = !after.drain().empty() && after.settings().deadline_ms() < to_ms(fair_deadline_);
+  migration.retuned |= after.method() == v1::METHOD_LONG_PAUSE || is_hurried;
   if (!before.name().empty() && before.settings().SerializeAsString() != after.settings().SerializeAsString()) {
     migration.retuned = true;
     if (before.state() == v1::Migration::CLEANING_UP || is_finished(before)) {
@@ -264,7 +267,8 @@ void MigrationChecker::check_finished(const v1::Migration& report, const Migrati
                 .with_own_faults = own_hosts_hit(report, migration)};
   }
   if (report.state() == v1::Migration::RELOCATED) {
-    if (migration.moved_while_down && migration.restarted_on.is(report.destination())) {
+    if ((migration.moved_while_down || report.method() == v1::METHOD_RESTART) &&
+        migration.restarted_on.is(report.destination())) {
       return world_.log.reach("checker", "moved by a restart");
     }
     return world_.log.violate("promise 4", "{} is relocated, but its VM was not down, or {} has not started it",

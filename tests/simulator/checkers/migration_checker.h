@@ -24,6 +24,8 @@ class MigrationChecker final : public Witness {
 
   // This VM can move between any two hosts with time to spare, so only its own hosts' faults excuse a failure.
   void expect_to_complete(const VmName& vm) { easy_.insert(vm); }
+  // Nor need it in a drain that gives it less time than this.
+  void set_fair_deadline(Duration deadline) { fair_deadline_ = deadline; }
   const Counts& counts() const { return counts_; }
 
   void on_stop(const Place& place, const model::Snapshot& state, AttemptNumber attempt) override;
@@ -87,6 +89,7 @@ class MigrationChecker final : public Witness {
   World& world_;
   CapUsage cap_usage_{world_};
   std::set<VmName> easy_;
+  Duration fair_deadline_{};
   std::map<std::pair<VmName, AttemptNumber>, Attempt> attempts_;
   std::map<std::string, Migration> migrations_;
   std::set<std::string> unfinished_;

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kNoticeSlack = 1s;
 
 std::vector<std::string> hosts_of(const cluster::VmRecord& vm) {
-  std::vector<std::string> hosts{vm.owner(), vm.attempt().destination(), vm.fallback()};
+  std::vector<std::string> hosts{vm.owner(), vm.attempt().destination(), vm.fallback(), vm.restart_host()};
   std::erase(hosts, "");
   return hosts;
 }
@@ -20,7 +20,8 @@ void PolicyChecker::on_vm_record(const cluster::VmRecord& before, const cluster:
   if (!after.policy().group().empty()) check_group(after);
   if (!after.has_attempt() || after.attempt().number() == before.attempt().number()) return;
   const v1::Migration& migration = world_.records.migrations.at(after.attempt().migration());
-  check_budget(after, migration);
+  // The LastResortChecker has its limit.
+  if (!after.attempt().long_pause()) check_budget(after, migration);
   if (migration.attempts() == 1) check_notice(after, migration);
 }
 

@@ -1,0 +1,29 @@
+// An operator who keeps draining the hosts of VMs that cannot move live, and owners who keep changing what they allow.
+#pragma once
+
+#include "tests/simulator/actors/client.h"
+#include "tests/simulator/scenario.h"
+
+namespace baton::simulator {
+
+// It does nothing unless the scenario has last resorts.
+class StuckVms {
+ public:
+  StuckVms(World& world, const Scenario& scenario) : world_(world), scenario_(scenario), client_(world, "owner") {}
+
+  void work_until(Time end);
+  bool idle() const { return client_.unanswered() == 0 && undrains_due_ == 0; }
+
+ private:
+  void drain();
+  void change_a_policy(const std::string& vm);
+  void meddle_with_a_last_resort();
+
+  World& world_;
+  const Scenario& scenario_;
+  Client client_;
+  Time end_;
+  size_t undrains_due_ = 0;
+};
+
+}  // namespace baton::simulator
