@@ -85,7 +85,7 @@ def test_a_figure_is_placed_against_the_whole_range_of_the_baseline(tmp_path, ra
 
 
 def test_cases_are_chosen_by_part_name_or_pattern():
-    assert len(cases.named("network")) == 23
+    assert len(cases.named("network")) == 24
     assert [case.name for case in cases.named("bbr-4-*")] == ["bbr-4-stock", "bbr-4-declared"]
     network = workload_of(*cases.named("cubic-4-declared")).network
     assert (network.tenant_flows, network.tenant_cc, network.declared, network.rtt_ms) == (4, "cubic", True, 2)

@@ -56,3 +56,21 @@ def test_a_drain_ends_at_its_time_limit_whether_its_vm_is_slow_or_has_no_room(cl
     said = cluster.run("drain", *hosts, "--wait-for-room", "--time-limit", "2s", status=1).stdout
     assert "INCOMPLETE" in said and reason in said
     assert cluster.listing()["web"] == ("RUNNING", "host-0")
+
+
+def test_stuck_vms_leave_as_their_owners_allow_and_keep_their_writes(cluster):
+    stuck = ("--on", "host-0", *SMALL, "--devices", 1, "--resume", "400ms")
+    cluster.run("vm", "create", "trainer", *stuck, "--when-stuck", "pause", "--longest-pause", "1m")
+    cluster.run("vm", "create", "web", *stuck)
+    assert "--longest-pause" in cluster.run("vm", "set", "web", "--when-stuck", "pause", status=2).stderr
+    for vm in ("trainer", "web"):
+        cluster.run("vm", "write", vm, 1, 11)
+    assert "long pause" in cluster.run("drain", "host-0", "--dry-run", status=1).stdout
+    said = cluster.run("drain", "host-0", status=1).stdout
+    assert "1 long pause and 0 restarts" in said and "Emptied 0 of 1 host" in said
+
+    assert cluster.run("vm", "set", "web", "--when-stuck", "restart").stdout == "web: if stuck, a restart.\n"
+    assert cluster.json("drain", "host-0")["hosts_emptied"] == 1
+    assert [cluster.read(vm, 1) for vm in ("trainer", "web")] == [11, 11]
+    events = cluster.run("events").stdout
+    assert [events.count(kind) for kind in ("vm_long_pause", "vm_shutdown", "vm_crashed")] == [1, 1, 0]

@@ -191,3 +191,14 @@ def test_what_a_release_that_is_too_old_to_run_has_stored_opens_whole(old, tmp_p
     site.run("migrate", "moves", "--to", "host-1", *PATIENT)
     assert_disks_keep_their_owners(site)
     assert_every_write_outlives_a_cut_of_host_0(old)
+
+
+def test_vms_of_an_old_agent_leave_it_by_their_last_resorts(old):
+    site = old.site
+    upgrade_control_plane(site)
+    site.run("vm", "set", "moves", "--pause-budget", "1ms", "--when-stuck", "pause", "--longest-pause", "1m")
+    site.run("vm", "set", "stays", "of-host-0", "--pause-budget", "1ms", "--when-stuck", "restart")
+    drain = site.json("drain", "host-0", "--deadline", "30s")
+    assert (drain["vms_paused_long"], drain["vms_restarted"]) == (1, 2)
+    assert old.moves.stat().boot == old.boots[old.moves]
+    assert (old.stays.ask("read 1"), site.read("of-host-0", 1)) == ("ok 11", 11)

@@ -429,3 +429,52 @@ def test_a_real_guests_blackout_is_the_longest_wait_of_its_migration_and_no_conn
     assert story.summary()["ok"] and story.summary()["blackout_ms"]["max"] == pytest.approx(140)
     [violation] = story.add("connection_broken", 2.6, **VM).summary()["violations"]
     assert violation.startswith("connections: ")
+
+
+def after_an_abort(story):
+    fields = {**REPORT, "migration": "m0", "t_started": 1.0}
+    return story.add(
+        "report live", 1.02, **fields, attempts=1, state="failed", reason="stalled", leftovers=[], detail=""
+    )
+
+
+def long_pause(when_stuck="pause", limit_s=2):
+    story = Story(expect="abort", when_stuck=when_stuck, longest_pause_s=limit_s)
+    return after_an_abort(story).pausing(900).change("report", method="long_pause")
+
+
+def restart(when_stuck="restart"):
+    story = after_an_abort(Story(expect="abort", when_stuck=when_stuck))
+    story.without("attempt", "stop", "switchover", "attempt_over").add("shut_down", 2, **VM, host="old-0")
+    story.change("run", expected="a", **{"from": "replay"})
+    return story.change("report", method="restart", state="relocated", attempts=0)
+
+
+BROKEN_LAST_RESORTS = {
+    "its VM's when_stuck is wait": restart("wait"),
+    "its VM's when_stuck is restart": long_pause("restart"),
+    "had not failed to move the VM live": long_pause().without("report live"),
+    "over its budget of 500": long_pause(limit_s=0.5),
+    "over its budget of 300": long_pause().change("report", method="live"),
+    "had not stopped on old-0": restart().change("shut_down", t=2.6),
+    "no crash had taken its copy": restart().change("report", method="live"),
+    "before new-0 ran the VM": restart().change("report", t=2.2),
+    "though its when_stuck is pause": Story(expect="abort", when_stuck="pause").failing("stalled"),
+}
+
+
+@pytest.mark.parametrize("words", BROKEN_LAST_RESORTS)
+def test_each_rule_of_last_resorts_fires(words):
+    assert any(words in violation for violation in BROKEN_LAST_RESORTS[words].summary()["violations"])
+
+
+@pytest.mark.parametrize("story", [long_pause(), restart()], ids=["pause", "restart"])
+def test_a_last_resort_empties_its_host_and_is_left_out_of_the_pauses(story):
+    summary = story.summary()
+    assert summary["violations"] == []
+    assert (summary["hosts_emptied"], summary["pause_ms"]["max"], summary["attempts_lost"]) == (1, None, 0)
+    assert summary["long_pauses"] + summary["drain_restarts"] == 1
+
+
+def test_a_vm_that_is_left_behind_shows_in_the_share_of_hosts_emptied():
+    assert Story(expect="abort").failing("stalled").summary()["hosts_emptied"] == 0

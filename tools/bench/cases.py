@@ -189,6 +189,7 @@ NETWORK = [
     _with_kills(_MAIN_NUMBER),
     _DEEP_QUEUES,
     WITH_FAULTS,
+    _target("stuck-vms", {"long_pause_ms.max": 10_000}, at_least={"hosts_emptied": 1}),
     _target("slow-destination", _at_most(1.9)),
     _target("slow-devices", _at_most(1.3)),
     _target("flaky-links", _at_most(1.4)),

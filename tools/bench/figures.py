@@ -4,6 +4,8 @@ TITLES = {
     "drain_s": "Time, s",
     "destination_start_s": "of which start-up, s",
     "drain_over_floor": "Drain over floor",
+    "hosts_emptied": "Share of hosts emptied",
+    "long_pause_ms.max": "Longest long pause, ms",
     "rollout_s": "Time, s",
     "rollout_over_floor": "Rollout over floor",
     "moves_per_vm": "Moves a VM",

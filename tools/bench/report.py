@@ -15,11 +15,20 @@ with TLS on and the same new seeds. A cell holds each run's figure. A run counts
 [The journal](../../journal/baseline.md) says what the figures mean."""
 
 _WITH_START_UP = ("drain_s", "destination_start_s", "pause_ms.max", "cpu_s_per_gib", "destination_start_cpu_s_per_gib")
-_DRAIN = ("drain_s", "drain_over_floor", "pause_ms.p50", "pause_ms.p99", "pause_ms.max", "cpu_s_per_gib")
+_DRAIN = (
+    "drain_s",
+    "drain_over_floor",
+    "hosts_emptied",
+    "pause_ms.p50",
+    "pause_ms.p99",
+    "pause_ms.max",
+    "cpu_s_per_gib",
+)
 _TAIL = (
     "faults",
     "peak_at_once",
     "drain_over_floor",
+    "hosts_emptied",
     "pause_ms.p50",
     "pause_ms.p99",
     "pause_ms.max",
@@ -102,7 +111,7 @@ def _rollouts(results, _folder):
 
 def _real_guests(results, _folder):
     yield "The guests were emulated. virsh is named by its migrations from each source, channels and downtime limit."
-    figures = ("drain_s", "drain_over_floor", "pause_ms.p99", "blackout_ms.p50", "blackout_ms.p99")
+    figures = ("drain_s", "drain_over_floor", "hosts_emptied", "pause_ms.p99", "blackout_ms.p50", "blackout_ms.p99")
     yield _table(results, cases.REAL_GUESTS, figures)
     yield "\n".join(_verdicts(results, cases.REAL_GUESTS[0]))
 

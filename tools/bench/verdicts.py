@@ -11,6 +11,7 @@ from .results import figure_of
 # With the short names that the terminal has room for.
 _COLUMNS = {
     "drain_over_floor": "drain",
+    "hosts_emptied": "emptied",
     "pause_ms.p99": "pause",
     "attempts_lost": "lost",
     "api_ms.p99": "api",
@@ -19,13 +20,14 @@ _COLUMNS = {
 }
 _ROLLOUT_COLUMNS = {"rollout_over_floor": "rollout", "moves_per_vm": "moves"}
 _ALL_COLUMNS = _ROLLOUT_COLUMNS | _COLUMNS | {"blackout_ms.p99": "blackout"}
-_DRAW_COLUMNS = ("pause_ms.p99", "tenants_kept")
+_DRAW_COLUMNS = ("hosts_emptied", "pause_ms.p99", "tenants_kept")
 _WORST_DRAWS_SHOWN = 5
 # A drain this close to plain TCP's time may have been held back by the machine.
 _NEAR_PLAIN_TCP = 1.08
 _NOT_COUNTED = "a run does not count"
 LEGEND = (
-    "Baton's worst drain over floor, pause and API p99 in ms, attempts lost, tenants' share and CPU s a GiB;\n"
+    "Baton's worst drain over floor, share of hosts emptied, pause and API p99 in ms, attempts lost, tenants' share\n"
+    "and CPU s a GiB; "
     f"then the others' worst drain. *: missed. ~: missed, but within {_NEAR_PLAIN_TCP} of plain TCP. !: {_NOT_COUNTED}."
 )
 
@@ -105,7 +107,7 @@ def _draw_row(run, plain_ratio):
 
 def _worst(results, case, contender, figure):
     values = results.values(case, contender, figure)
-    return (min if figure == "tenants_kept" else max)(values, default=None)
+    return (min if figure in ("tenants_kept", "hosts_emptied") else max)(values, default=None)
 
 
 def _cell(results, case, contender, figure):

@@ -28,7 +28,11 @@ def conclude(plan, events, out):
 def _lines(summary):
     failed = ", ".join(f"{count} {reason}" for reason, count in summary["failed"].items() if count) or "none"
     yield "migrations", f"{summary['completed']} completed, {summary['peak_at_once']} at once; failed: {failed}"
-    yield "drain", _say(summary, drain_s="{:.2f} s", floor_s="floor {:.2f} s", drain_over_floor="{:.3f} times that")
+    took = _say(summary, drain_s="{:.2f} s", floor_s="floor {:.2f} s", drain_over_floor="{:.3f} times that")
+    emptied = "" if summary["hosts_emptied"] is None else f"{summary['hosts_emptied']:.0%} of its hosts emptied"
+    yield "drain", "; ".join(filter(None, (took, emptied)))
+    yield "last resort", _say(summary, long_pauses="{} long pauses", drain_restarts="{} restarts")
+    yield "long pause", _spread(summary["long_pause_ms"], "ms")
     forms = {"rollout_floor_s": "floor {:.2f} s", "rollout_over_floor": "{:.3f} times that"}
     yield "rollout", _say(summary, rollout_s="{:.2f} s", **forms, moves_per_vm="{:.3f} moves a VM")
     yield "time left", _say(summary, time_left_given="given {:.0%} of the time", time_left_error="off by up to {:.0%}")

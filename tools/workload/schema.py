@@ -131,6 +131,8 @@ class VmGroup:
     memory_mib: float = key(64, above=0)
     size_spread: float = key(1.0, least=1)
     zero_fraction: float = key(0.0, most=1)
+    when_stuck: str = key("wait", one_of=("wait", "pause", "restart"))
+    longest_pause_s: float = key(60.0, least=0.001, most=600)
     dirty_mib_s: float = 0.0
     hot_fraction: float = key(0.1, most=1)
     page_skew: float = 0.0

@@ -1,9 +1,10 @@
-"""Turns a planned VM into the spec that the API takes."""
+"""Turns a planned VM into the spec and the policy that the API takes."""
 
 import hashlib
 
 from .messages import spec_pb
 from .plan import MIB
+from .schema import VmGroup
 
 
 def vm_spec(vm, seed):
@@ -22,6 +23,15 @@ def vm_spec(vm, seed):
             packed=group.packed,
         ),
     )
+
+
+def policy_of(group: VmGroup) -> dict[str, str | int] | None:
+    policy: dict[str, str | int] = {"group": group.group} if group.spread else {}
+    if group.when_stuck != "wait":
+        policy["when_stuck"] = group.when_stuck.upper()
+    if group.when_stuck == "pause":
+        policy["longest_pause_ms"] = round(group.longest_pause_s * 1000)
+    return policy or None
 
 
 def _device_group(vm, devices):

@@ -4,7 +4,20 @@ Each rule is a generator of violations, in words. `timeline` first joins the eve
 and faults.
 """
 
-from . import clients, expectations, fencing, figures, gate, hollow, limits, outcomes, ownership, real_guests, rollouts
+from . import (
+    clients,
+    expectations,
+    fencing,
+    figures,
+    gate,
+    hollow,
+    last_resorts,
+    limits,
+    outcomes,
+    ownership,
+    real_guests,
+    rollouts,
+)
 from .timeline import Timeline
 
 _RULES = (
@@ -34,6 +47,10 @@ _RULES = (
     ("expect", expectations.drains_move_all_that_can_move),
     ("expect", expectations.final_reasons_are_not_retried),
     ("expect", expectations.cordoned_hosts_receive_nothing),
+    ("when_stuck", last_resorts.only_when_allowed_and_stuck),
+    ("when_stuck", last_resorts.each_disturbs_once),
+    ("when_stuck", last_resorts.restarts_end_with_a_running_vm),
+    ("when_stuck", last_resorts.drains_use_what_is_allowed),
     ("connections", real_guests.connections_survive),
     ("limits", limits.hosts_keep_to_their_limits),
     ("fencing", fencing.only_faulty_hosts_are_cut),

@@ -85,6 +85,10 @@ class Pause:
         return self.run["from"] == "resume"
 
     @property
+    def is_long(self) -> bool:
+        return self.attempt is not None and self.attempt.migration.method == "long_pause"
+
+    @property
     def moved(self):
         return bool(self.run) and self.run["from"] == "migration"
 
@@ -130,6 +134,18 @@ class Migration:
     @property
     def relocated(self) -> bool:
         return bool(self.report) and self.report["state"] == "relocated"
+
+    @property
+    def drain(self) -> str:
+        return str(self.report["drain"] or "") if self.report else ""
+
+    @property
+    def method(self) -> str:
+        return str(self.report.get("method", "live")) if self.report else "live"
+
+    @property
+    def is_last_resort(self) -> bool:
+        return self.method != "live"
 
     @property
     def may_end_either_way(self):

@@ -1,6 +1,7 @@
 """What workloads/README.md asks beyond the promises: each `expect`, finished drains, and little time lost to guests."""
 
 import collections
+import itertools
 
 from .. import schema
 from . import floor, tenants
@@ -20,6 +21,8 @@ def ran_to_its_end(timeline):
 def migrations_end_as_expected(timeline):
     for migration in timeline.reported:
         group, report = migration.vm.group, migration.report
+        if migration.is_last_resort:
+            continue
         if migration.relocated and not any(fault.began < migration.ended for fault in timeline.faults):
             yield f"{migration} found its VM down, though there had been no fault"
         if migration.may_end_either_way or migration.relocated:
@@ -60,9 +63,11 @@ def drains_move_all_that_can_move(timeline):
 def final_reasons_are_not_retried(timeline):
     for drain in _drains_that_ran_their_course(timeline):
         for vm, tries in _tries_by_vm(timeline, drain).items():
-            for earlier in tries[:-1]:
-                if earlier.report["reason"] in schema.FINAL_REASONS and not earlier.may_end_either_way:
+            for earlier, later in itertools.combinations(tries, 2):
+                is_final = earlier.report["reason"] in schema.FINAL_REASONS and not earlier.may_end_either_way
+                if is_final and later.method == earlier.method:
                     yield f"{drain.name} tried {vm} again after {earlier.report['reason']}"
+                    break
 
 
 def _drains_that_ran_their_course(timeline):

@@ -3,8 +3,10 @@
 import collections
 import itertools
 import math
+from typing import Any
 
 from . import complaints, control_plane, fencing, floor, forecasts, real_guests, rollouts, tenants
+from .timeline import Timeline
 
 
 def percentile(values, rank):
@@ -15,8 +17,8 @@ def percentile(values, rank):
 def compute(timeline):
     completed = [migration for migration in timeline.reported if migration.completed]
     failed = [migration for migration in timeline.reported if not (migration.completed or migration.relocated)]
-    pauses = [pause for pause in timeline.pauses if pause.run]
-    source_pauses_us = [over.get("pause_us") for over in timeline.events["attempt_over"]]
+    pauses = [pause for pause in timeline.pauses if pause.run and not pause.is_long]
+    source_pauses_us = [over.get("pause_us") for over in _ends_of_live_attempts(timeline)]
     busy_s = max((migration.ended for migration in completed), default=timeline.zero) - timeline.zero
     hollow_stale_acks = sum(each.report["stale_acks"] for each in timeline.reported if each.vm.hollow)
     drains = floor.scored_drains(timeline)
@@ -26,6 +28,10 @@ def compute(timeline):
         "peak_at_once": _peak_at_once(timeline),
         "completed_per_hour": _ratio(len(completed) * 3600, busy_s),
         **_worst_drain(drains),
+        "hosts_emptied": _hosts_emptied(timeline),
+        "long_pauses": sum(migration.method == "long_pause" for migration in completed),
+        "long_pause_ms": _spread(pause.ms for pause in timeline.pauses if pause.run and pause.is_long),
+        "drain_restarts": sum(each.method == "restart" and each.relocated for each in timeline.reported),
         "time_left_error": _rounded(forecasts.worst_error(timeline)),
         "time_left_given": _rounded(forecasts.share_given(timeline)),
         "bottleneck": forecasts.usual_bottleneck(timeline),
@@ -71,10 +77,25 @@ def _spread(values):
     return {name: _rounded(percentile(values, rank)) for name, rank in (("p50", 50), ("p99", 99), ("max", 100))}
 
 
+def _ends_of_live_attempts(timeline: Timeline) -> list[dict[str, Any]]:
+    long = {label for label, attempt in timeline.attempts.items() if attempt.migration.is_last_resort}
+    return [over for over in timeline.events["attempt_over"] if over.get("attempt") not in long]
+
+
+def _hosts_emptied(timeline: Timeline) -> float | None:
+    """Each host as its last drain left it. One that was undrained meanwhile does not count."""
+    emptied = {}
+    for drain in timeline.drains.values():
+        if drain.undrained >= (drain.over["t"] if drain.over else math.inf):
+            occupied = {timeline.host_of(vm, timeline.drained_at(drain, vm)) for vm in timeline.plan.vms.values()}
+            emptied |= {host: host not in occupied for host in drain.hosts}
+    return round(sum(emptied.values()) / len(emptied), 4) if emptied else None
+
+
 def _prediction_errors(timeline):
     """How much longer, and how much shorter, each switchover's pause was than its source had predicted."""
     measured = [
-        over for over in timeline.events["attempt_over"] if over.get("pause_us") and "predicted_pause_us" in over
+        over for over in _ends_of_live_attempts(timeline) if over.get("pause_us") and "predicted_pause_us" in over
     ]
     errors_ms = [(over["pause_us"] - over["predicted_pause_us"]) / 1000 for over in measured]
     return {
@@ -101,7 +122,7 @@ def _attempts_lost(timeline):
     for migration in sorted(timeline.migrations, key=lambda each: each.ended):
         report = migration.report or {"attempts": 0, "drain": None}
         if attempts := max(len(migration.attempts), report["attempts"]):
-            task = (report["drain"], migration.vm.name)
+            task = (report["drain"], migration.vm.name, migration.method)
             lost += attempts - 1 + (task in failed_before)
             failed_before.discard(task)
             if report["drain"] and not migration.completed:

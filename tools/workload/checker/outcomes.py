@@ -8,8 +8,10 @@ _RETUNE_TRIP_S = 1.0
 
 
 def deadlines_kept(timeline):
-    deadline_s = timeline.workload.deadline_s
     for migration in timeline.reported:
+        deadline_s = timeline.workload.deadline_s
+        if migration.method == "long_pause":
+            deadline_s += migration.vm.group.longest_pause_s
         last_pause = max((pause.stop["t"] for pause in migration.pauses), default=migration.started)
         late_pause = timeline.unexcused_s(migration.started, last_pause) > deadline_s + _LAST_PAUSE_S
         late_report = timeline.unexcused_s(migration.started, migration.ended) > deadline_s + _LAST_REPORT_S
@@ -71,7 +73,7 @@ def pauses_within_budget(timeline):
 def _budget_ms(timeline, pause):
     """The largest that the source could have been going by."""
     migration = pause.attempt and pause.attempt.migration
-    budgets = [timeline.workload.pause_budget_ms]
+    budgets = [migration.vm.group.longest_pause_s * 1000 if pause.is_long else timeline.workload.pause_budget_ms]
     for retune in migration.retunes if migration else ():
         if retune["t"] < pause.stop["t"] and timeline.unexcused_s(retune["t"], pause.stop["t"]) > _RETUNE_TRIP_S:
             budgets = [retune["pause_budget_ms"]]

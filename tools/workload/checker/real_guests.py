@@ -13,14 +13,16 @@ def connections_survive(timeline: Timeline) -> Iterator[str]:
     """Only a restart of the guest breaks one. The client may hear of that from the guest before it reads the event."""
     for broken in timeline.events["connection_broken"]:
         runs = [event for event in timeline.lives[broken["vm"]] if event["ev"] == "run" and event["t"] <= broken["t"]]
-        if runs[-1]["from"] != "restart":
+        restarts = (each for each in timeline.reported if each.method == "restart" and each.vm.name == broken["vm"])
+        if runs[-1]["from"] != "restart" and not any(each.started <= broken["t"] <= each.ended for each in restarts):
             yield f"a connection to {broken['vm']} broke {timeline.at(broken['t'])}"
 
 
 def blackouts_ms(timeline: Timeline) -> Iterator[float]:
-    """For each migration of a real guest that met no fault: the longest that its client waited for an answer."""
+    """For each live migration of a real guest that met no fault: the longest that its client waited for an answer."""
     for migration in timeline.reported:
-        if migration.vm.is_real_guest and migration.attempts and not migration.own_faults:
+        is_plain = not (migration.own_faults or migration.is_last_resort)
+        if migration.vm.is_real_guest and migration.attempts and is_plain:
             yield longest_wait_ms(timeline.events["waited"], migration.vm.name, migration.started, migration.ended)
 
 

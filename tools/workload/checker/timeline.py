@@ -43,6 +43,7 @@ class Timeline:
         self.reported = [migration for migration in self.migrations if migration.report]
         for migration in self.migrations:
             self._find_excuses(migration)
+        self._shutdowns = self._find_shutdowns()
 
     def at(self, t):
         """For a violation's text."""
@@ -53,13 +54,14 @@ class Timeline:
         return next((each.host for each in reversed(self.arrivals[vm.name]) if each.t <= t), vm.host.name)
 
     def crashed_after(self, event):
-        """When the host of that event next crashed, if ever. A real guest's paused copy is lost too if its destination
-        crashes after it has had the grant, and the guest then restarts."""
+        """When the host of that event next crashed, if ever, or a drain shut the VM down there. A real guest's paused
+        copy is lost too if its destination crashes after it has had the grant, and the guest then restarts."""
         hosts = {event["host"], self._lost_with.get(id(event))}
         crashes = (fault for fault in self.faults if fault.takes_copy(event["vm"], hosts))
         times = [fault.began for fault in crashes] + [
             cut["t"] for cut in self.events["power_cut"] if cut["host"] in hosts
         ]
+        times += self._shutdowns[event["vm"], event["host"]]
         return min((t for t in times if t >= event["t"]), default=math.inf)
 
     def excused_delay_s(self, start, end):
@@ -104,7 +106,7 @@ class Timeline:
             each
             for each in self.reported
             if each.vm.group.expect == "complete"
-            and not (each.vm.group.needs_throttle or each.own_faults or each.vm.hollow)
+            and not (each.vm.group.needs_throttle or each.own_faults or each.vm.hollow or each.is_last_resort)
         ]
 
     def nonzero_bytes(self, vm, t):
@@ -116,6 +118,21 @@ class Timeline:
         migration = self._migrations.setdefault(name, Migration(name))
         migration.vm = migration.vm or self.plan.vms.get(vm)
         return migration
+
+    def _find_shutdowns(self) -> dict[tuple[str, str], list[float]]:
+        """By VM and host. Only a drain's restart excuses one."""
+        times = collections.defaultdict(list)
+        for migration in self.reported:
+            if migration.method != "restart":
+                continue
+            place = (migration.vm.name, migration.report["source"])
+            began = migration.started - self.clock_error_s
+            seen = (each for each in self.events["shut_down"] if (each["vm"], each["host"]) == place)
+            times[place] += [each["t"] for each in seen if each["t"] >= began]
+            # An agent that was killed could not say when.
+            if any(fault.kind == "kill" and place[1] in fault.hosts for fault in migration.own_faults):
+                times[place].append(began)
+        return times
 
     def _find_excuses(self, migration):
         pairs = {(attempt.source, attempt.destination) for attempt in migration.attempts}

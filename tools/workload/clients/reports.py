@@ -11,6 +11,7 @@ import grpc
 from ..messages import pb, reason_name
 
 _ENDS = {pb.Migration.COMPLETED: "completed", pb.Migration.RELOCATED: "relocated", pb.Migration.FAILED: "failed"}
+_METHODS = pb.Migration.DESCRIPTOR.fields_by_name["method"].enum_type
 # A controller that lost its power never closes the stream, so each watch is begun afresh this often.
 _WATCH_S = 30
 _POLL_S = 1
@@ -120,6 +121,7 @@ class Reports:
             leftovers=await self._find_leftovers(migration) if failed else [],
             detail=migration.failure.detail,
             drain=migration.drain,
+            method=_METHODS.values_by_number[migration.method].name.removeprefix("METHOD_").lower(),
             t_started=started,
             attempts=migration.attempts,
             sent_bytes=migration.tally.sent_bytes,
