@@ -8,6 +8,7 @@ using control::Api;
 void StuckVms::work_until(Time end) {
   if (!scenario_.has_last_resorts) return;
   end_ = end;
+  world_.witnesses.add(*this);
   const auto keep_doing = [this](Duration longest_gap, std::function<void()> task) {
     world_.repeat([this, longest_gap] { return world_.random.up_to(longest_gap); },
                   [this, task = std::move(task)] {
@@ -18,6 +19,13 @@ void StuckVms::work_until(Time end) {
   keep_doing(8s, [this] { drain(); });
   keep_doing(6s, [this] { change_a_policy(world_.random.pick(scenario_.vms).name.value); });
   keep_doing(world_.random.spread(100ms, 10s), [this] { meddle_with_a_last_resort(); });
+}
+
+// A shutdown is over in moments, so chance alone would seldom have an owner withdraw one.
+void StuckVms::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
+  const bool is_ordered = before.shutdown_epoch() == 0 && after.shutdown_epoch() != 0;
+  if (is_ordered && world_.now() < end_ && world_.random.chance(0.4))
+    world_.after(0s, [this, vm = after.name()] { change_a_policy(vm); });
 }
 
 // The deadlines are short, so that VMs are found to be stuck while faults still strike.

@@ -7,12 +7,14 @@
 namespace baton::simulator {
 
 // It does nothing unless the scenario has last resorts.
-class StuckVms {
+class StuckVms final : public Witness {
  public:
   StuckVms(World& world, const Scenario& scenario) : world_(world), scenario_(scenario), client_(world, "owner") {}
 
   void work_until(Time end);
   bool idle() const { return client_.unanswered() == 0 && undrains_due_ == 0; }
+
+  void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
 
  private:
   void drain();
