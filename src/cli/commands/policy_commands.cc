@@ -24,6 +24,7 @@ const std::map<std::string, std::string> kFields = {
     {"when-stuck", "when_stuck"},
     {"longest-pause", "longest_pause_ms"},
     {"restart-notice", "restart_notice_ms"},
+    {"no-compression", "no_compression"},
 };
 
 uint32_t minute_of_week(const std::string& text) {
@@ -150,6 +151,9 @@ void add_policy_flags(CLI::App& command, v1::VmPolicy& policy) {
       "Show a planned move for this long before it begins");
   add_window_flags(command, policy);
   add_last_resort_flags(command, policy);
+  command.add_flag_callback(
+      "--no-compression", [&] { policy.set_no_compression(true); },
+      "Never compress its state, so that the size of a move tells nothing of it");
 }
 
 void add_overrides(CLI::App& command, const std::function<v1::Overrides*()>& overrides) {

@@ -42,6 +42,7 @@ std::string summary(const v1::VmPolicy& policy) {
     const uint64_t notice_ms = policy.restart_notice_ms();
     parts.push_back("if stuck, a restart" + (notice_ms == 0 ? "" : " with notice of " + to_string(from_ms(notice_ms))));
   }
+  if (policy.no_compression()) parts.emplace_back("no compression");
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
