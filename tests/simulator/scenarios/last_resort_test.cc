@@ -194,7 +194,7 @@ TEST(LastResort, GoesOnWhenThePlannerIsKilled) {
 }
 
 TEST(Simulator, LastResortsKeepEveryPromiseThroughFaults) {
-  const CampaignResult result = run_campaign({.migrations = BATON_SANITIZED ? 100U : 3'000U,
+  const CampaignResult result = run_campaign({.migrations = BATON_SANITIZED ? 100U : 6'000U,
                                               .threads = std::thread::hardware_concurrency(),
                                               .trial = run_last_resort_trial});
   ASSERT_THAT(result.violations, testing::IsEmpty());
