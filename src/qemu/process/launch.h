@@ -18,6 +18,8 @@ struct CommandLine {
   std::vector<Confinement::File> files;
   // By a path among the words: what people know that file as.
   std::map<std::string, std::string> names;
+  // What QEMU's environment has in place of this process's, or besides.
+  std::map<std::string, std::string> environment;
   // How much memory its VFIO devices may pin for their DMA.
   uint64_t pinned_bytes = 0;
 
