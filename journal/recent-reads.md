@@ -16,7 +16,7 @@ A controller already knows how fresh its mirror is. Its beats are transactions, 
 | A token that the store has lost | `OUT_OF_RANGE` | A strict answer | That would silently lack the caller's write |
 | A malformed one | `INVALID_ARGUMENT`, and every part has its full width | A strict answer | A token that was cut short would pass for an earlier one |
 | Which answers carry one | Those that found the mirror fresh enough | All | A refusal from a controller that is behind would take its caller's token back |
-| Hosts | Recent, unless the answer would call one safe to reboot | Always strict | The web page lists cordoned hosts. "Not safe" permits nothing |
+| Hosts | Recent, unless the answer would call one safe to reboot, or ready in a rollout | Always strict | The web page lists cordoned hosts. "Not safe" permits nothing |
 | Etags in a recent answer | Kept | Left out | A change may already arrive any time after its etag was read, and is checked against a fresh mirror |
 | The oldest answer | 4 s | Whatever is asked | A controller that is out of touch for longer gives up its watches too. It also bounds how late a revocation is noticed |
 | The command line's token | A file, replaced only if it is as it was before the call | Printing it; or keeping the higher of two | Scripts would have to carry it; and tokens of two histories have no order. After commands that overlap, the next read is strict |

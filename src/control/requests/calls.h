@@ -14,16 +14,6 @@
 
 namespace baton::control {
 
-inline bool permits_reboot(const v1::Host& host) {
-  return host.safe_to_reboot();
-}
-inline bool permits_reboot(const v1::ListHostsResponse& list) {
-  return std::ranges::any_of(list.hosts(), &v1::Host::safe_to_reboot);
-}
-inline bool permits_reboot(const google::protobuf::MessageLite& /*other*/) {
-  return false;
-}
-
 class Calls {
  public:
   struct Request {
@@ -76,7 +66,7 @@ class Calls {
 
   void when_fresh(std::function<void(const absl::Status&)> then);
 
-  // An answer that would call a host safe to reboot is never an old one.
+  // An answer that would permit a reboot is never an old one.
   template <typename Response>
   void read(Reply<Response> reply, auto answer) {
     const Principal& principal = queue_.running_for();

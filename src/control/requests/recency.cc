@@ -1,8 +1,9 @@
-// Writes and parses tokens and ages.
+// Writes and parses tokens and ages, and knows the answers that must not be old.
 #include "control/requests/recency.h"
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
 
 namespace baton::control {
@@ -47,6 +48,26 @@ absl::StatusOr<Recency> parse_recency(std::optional<std::string_view> max_age_ms
         "the header baton-after is not a token; quote one answer's trailer baton-token, whole and unchanged");
   }
   return recency;
+}
+
+bool permits_reboot(const v1::Host& host) {
+  return host.safe_to_reboot();
+}
+
+bool permits_reboot(const v1::ListHostsResponse& list) {
+  return std::ranges::any_of(list.hosts(), &v1::Host::safe_to_reboot);
+}
+
+bool permits_reboot(const v1::Rollout& rollout) {
+  return rollout.counts().ready() > 0;
+}
+
+bool permits_reboot(const v1::ListRolloutsResponse& list) {
+  return std::ranges::any_of(list.rollouts(), [](const v1::Rollout& rollout) { return permits_reboot(rollout); });
+}
+
+bool permits_reboot(const v1::ListRolloutHostsResponse& list) {
+  return std::ranges::count(list.hosts(), v1::RolloutHost::READY, &v1::RolloutHost::state) > 0;
 }
 
 }  // namespace baton::control

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/units.h"
+#include "baton/v1/api.pb.h"
 
 namespace baton::control {
 
@@ -33,5 +34,15 @@ struct Recency {
 // From the values of the two headers, each of which may be absent.
 absl::StatusOr<Recency> parse_recency(std::optional<std::string_view> max_age_ms,
                                       std::optional<std::string_view> token);
+
+// Whether the answer shows or counts a host as safe to reboot, or as ready for a rollout's worker.
+bool permits_reboot(const v1::Host& host);
+bool permits_reboot(const v1::ListHostsResponse& list);
+bool permits_reboot(const v1::Rollout& rollout);
+bool permits_reboot(const v1::ListRolloutsResponse& list);
+bool permits_reboot(const v1::ListRolloutHostsResponse& list);
+inline bool permits_reboot(const google::protobuf::MessageLite& /*other*/) {
+  return false;
+}
 
 }  // namespace baton::control

@@ -175,6 +175,20 @@ TEST_F(RecentReadsTest, NoHostIsCalledSafeToRebootFromAnOldMirror) {
   EXPECT_FALSE(waited);
 }
 
+TEST_F(RecentReadsTest, NorIsOneShownAsReadyInARollout) {
+  call(&Api::start_rollout, "name: 'r' selector { hosts: 'b' } limits { max_hosts: 1 }").value();
+  wait(5s);
+  const auto taken = call(&Api::take_rollout_host, "rollout: 'r'").value();
+  wait(1s);
+  EXPECT_TRUE(read(&Api::get_rollout, named("r"), {4s})->counts().ready() == 1 && waited);
+  EXPECT_TRUE(read(&Api::list_rollouts, "", {4s})->rollouts(0).counts().ready() == 1 && waited);
+  reader->store->set_lag(1s);
+  call(&Api::report_rollout_host, fmt::format("rollout: 'r' host: 'b' state: DONE lease: '{}'", taken.lease())).value();
+  EXPECT_EQ(read(&Api::list_rollout_hosts, "rollout: 'r'", {4s})->hosts(0).state(), v1::RolloutHost::DONE);
+  EXPECT_TRUE(read(&Api::get_rollout, named("r"), {4s}).ok());
+  EXPECT_FALSE(waited);
+}
+
 TEST_F(RecentReadsTest, EventsAndTheEtagsOfADecisionAreStrict) {
   EXPECT_TRUE(read(&Api::list_events, "", {4s}).ok() && waited);
   EXPECT_TRUE(read(&Api::get_cluster, "waited_ms: 1", {4s}).ok() && waited);
