@@ -13,7 +13,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | An unseen rollback starts an old journal | Fixed by a refusal | [Marks](marking-before-confirming.md) |
 | A second unseen rollback brings back a journal that is long enough | Fixed | [Each start begins a branch](marking-before-confirming.md#a-second-rollback) |
 | A restart after a fence takes a copied storage for the original | Fixed, if a host that has the original is up as the agent starts | [Another host looks for its run](which-storage.md#what-an-id-cannot-tell) |
-| A used-up quota gives a guest I/O errors | Open; no fix built | [QEMU knows only `ENOSPC`](bugs/used-up-quota-fails-writes.md) |
+| A used-up quota gives a guest I/O errors | Fixed | [QEMU knows only `ENOSPC`](bugs/used-up-quota-fails-writes.md) |
 | With repeated epochs, a hidden paused copy resumes | Fixed; older processes are [refused](retiring-old-programs.md) | [First tokens](bugs/hidden-paused-copy-resumes.md) |
 | Zeros pass for the torn end of a lone member's log | Fixed | [Within the log](bugs/store-of-one-cuts-its-log.md), and [at its end](bugs/zeros-end-a-lone-members-log.md) |
 | The store's checks miss a bad erasure or a lost write | Fixed | [One rule for each kind](guarding-a-members-database.md); [a short copy](bugs/short-copy-passes-a-disk-that-missed-the-commit.md), [an unchecked disk](bugs/paused-supervisors-disk-founds-without-a-write.md), [a lagging member](bugs/lagging-member-answers-from-a-bad-copy.md) |

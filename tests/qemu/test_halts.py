@@ -12,10 +12,6 @@ WRITE = "dd if=/bin/busybox of=/dev/vda bs=4k seek=1600 count=64 conv=fsync 2>/d
 PANICS = bytes.fromhex("ba0505 b001 ee f4 ebfd").ljust(510, b"\0") + b"\x55\xaa"
 
 
-class WriteFails(AssertionError):
-    pass
-
-
 @pytest.fixture
 def images(tmp_path):
     (tmp_path / "images").mkdir()
@@ -87,18 +83,14 @@ def test_a_guest_whose_storage_fills_in_a_migration_moves_once_there_is_room(gue
     assert_lost_nothing(guest)
 
 
-QUOTA_IS_AN_ERROR = pytest.mark.xfail(reason="open bug: used-up-quota-fails-writes", raises=WriteFails, strict=True)
-
-
-@pytest.mark.parametrize("error", ["ENOSPC", pytest.param("EDQUOT", marks=QUOTA_IS_AN_ERROR)])
+@pytest.mark.parametrize("error", ["ENOSPC", "EDQUOT"])
 def test_a_write_that_finds_no_room_succeeds_once_there_is_some(guest, disk, error):
     disk.error_when_full = getattr(errno, error)
     disk.is_full = True
     wrote = guest.begin(WRITE)
     eventually(lambda: disk.refused_writes, "a write to be refused")
     disk.is_full = False
-    if not wrote():
-        raise WriteFails
+    assert wrote()
     assert_lost_nothing(guest)
 
 

@@ -4,12 +4,15 @@
 // For each such migration baton-qemu offers two sockets. QEMU may make none, so socket() answers with the first of
 // them, for the main channel and for every other. All that QEMU writes to any channel goes there in frames, in one
 // order. From the second the migration's thread takes a permit after each pass, which is how it is parked.
+//
+// It also makes a used-up quota pause the guest, as a full disk does.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -176,6 +179,13 @@ bool write_main(int socket, std::span<const iovec> parts) {
   return sent;
 }
 
+// QEMU holds a write back and tries it again only for ENOSPC. Syncs keep their errors, since none may be tried again.
+template <typename Result>
+Result with_quota_as_full_disk(Result result) {
+  if (result < 0 && errno == EDQUOT) errno = ENOSPC;
+  return result;
+}
+
 }  // namespace
 }  // namespace baton::qemu
 
@@ -211,10 +221,22 @@ EXPORTED ssize_t sendmsg(int socket, const msghdr* message, int flags) {
 // without being named. The guest may not rely on what such a page holds, so during a migration it is kept.
 EXPORTED int fallocate64(int fd, int mode, off64_t offset, off64_t length) {
   const auto next = hidden<::fallocate64>("fallocate64");
-  return is_migrating() && id_of(fd) == guest_memory ? 0 : next(fd, mode, offset, length);
+  return is_migrating() && id_of(fd) == guest_memory ? 0 : with_quota_as_full_disk(next(fd, mode, offset, length));
 }
 
 EXPORTED int fallocate(int fd, int mode, off_t offset, off_t length) {
   return fallocate64(fd, mode, offset, length);
+}
+
+EXPORTED ssize_t pwrite64(int fd, const void* bytes, size_t size, off64_t offset) {
+  return with_quota_as_full_disk(hidden<::pwrite64>("pwrite64")(fd, bytes, size, offset));
+}
+
+EXPORTED ssize_t pwritev64(int fd, const iovec* parts, int count, off64_t offset) {
+  return with_quota_as_full_disk(hidden<::pwritev64>("pwritev64")(fd, parts, count, offset));
+}
+
+EXPORTED ssize_t pwritev64v2(int fd, const iovec* parts, int count, off64_t offset, int flags) {
+  return with_quota_as_full_disk(hidden<::pwritev64v2>("pwritev64v2")(fd, parts, count, offset, flags));
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
