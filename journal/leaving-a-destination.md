@@ -36,9 +36,14 @@ In the two slow shapes, one link becomes 5 to 60 (for a source, 5 to 10) times s
 - **Patience grows with the work at stake**, as in renting skis: a fault of 2 s must not cost a transfer of minutes. A third of the time to send it again keeps `slow-destination` under 1.9.
 - In `tenants`, all flows go to two of the destinations, so those are not quite equal.
 
+To need only half of the reports to be limited, instead of three quarters, gave 1.458 against 1.503 on `slow-destination`, but lost 2 attempts between equal hosts. It is left out.
+
+With real processes, on a machine at a load of 60 to 75, `slow-destination` took 1.77. With the fault on the source instead, the attempt stayed. With a queue of 1.5 ms and the fault at 8 s,
+leaving took 13 s and then 7.5 s: at 4 Mbit/s that queue is two packets, and pings were lost more often than delayed. So losses on a path that has collapsed now count too.
+
 ## What it does not see
 
-- A lone path whose bottleneck has under 2 ms of queue. Losses count only beside a faster path, since they do not say where they happen.
+- A lone path whose bottleneck has under 2 ms of queue, unless it has fallen sixteenfold. Losses do not say where they happen. The simulator drops nothing, so its fleets with short queues are the worst of `uneven`: 2.0, where the old rule had 1.1.
 - A slow host in a fleet where no host has yet received more, and no capacity is declared.
 - A controller in the source's own rack does not meet the uplink's queue, which then looks like the destinations'. The credit for uplinks and the threefold fall are what guard against that.
 - A device that is slow over its initial state, which has no rate. One that takes nothing at all is [hung](hung-devices.md).

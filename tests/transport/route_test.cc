@@ -17,14 +17,18 @@ class RouteTest : public testing::Test {
     route.distance = kDistance;
     route.path.assume_least_trip(kDistance);
     route.path.on_pong(kDistance + queue, 0s);
+    carry_for_a_second(route, each_second);
+    return route;
+  }
+  void carry_for_a_second(Route& route, Bytes bytes) {
     peer::Received received;
     received.set_channel(1);
+    received.set_chunks(route.path.chunks_sent());
+    for (int chunk = 0; chunk < 100; ++chunk) route.path.on_sent(1, {.bytes = bytes / 100, .sent_at = now_});
     for (int chunk = 0; chunk < 100; ++chunk) {
-      route.path.on_sent(1, {.bytes = each_second / 100, .sent_at = Time{chunk * 10ms}});
-      received.set_chunks(chunk + 1);
-      route.path.on_received(Time{(chunk + 1) * 10ms}, received);
+      received.set_chunks(received.chunks() + 1);
+      route.path.on_received(now_ += 10ms, received);
     }
-    return route;
   }
   bool is_limited(const Route& route, std::optional<Duration> queue_to_controller) const {
     return is_limited_by_destination(route, routes_, queue_to_controller, 2ms);
@@ -33,6 +37,7 @@ class RouteTest : public testing::Test {
  private:
   Tuning tuning_;
   Routes routes_;
+  Time now_{};
 };
 
 TEST_F(RouteTest, AQueueThatHeartbeatsDoNotMeetIsTheDestinations) {
@@ -53,6 +58,15 @@ TEST_F(RouteTest, ALongerQueueOrLossesBesideAFasterRouteAre) {
   Route& lossy = add_route(10_MiB, 10ms);
   lossy.is_losing = true;
   EXPECT_TRUE(is_limited(lossy, 10ms));
+}
+
+TEST_F(RouteTest, SoAreLossesOnARouteThatHasCollapsedWhileHeartbeatsMeetNoQueue) {
+  Route& route = add_route(40_MiB, 1ms);
+  route.is_losing = true;
+  EXPECT_FALSE(is_limited(route, 0ms));
+  carry_for_a_second(route, 2_MiB);
+  EXPECT_TRUE(is_limited(route, 0ms));
+  EXPECT_FALSE(is_limited(route, 5ms));
 }
 
 TEST_F(RouteTest, ARouteThatBeganBehindTheHostsQueueDoesNotHideIt) {

@@ -21,6 +21,8 @@ struct Entry {
   bool held_back = false;
   bool was_held_back = false;
   bool kept_quiet = false;
+  // Its destination's devices need longer than the link does, so its memory only fills the gaps.
+  bool devices_first = false;
   // See Order::count_waits.
   bool overtaken = false;
   Duration owed{};

@@ -48,7 +48,8 @@ void Order::note_who_is_overtaken(const std::vector<Claim>& chosen) {
   const bool all_urgent = !chosen.empty() && std::ranges::all_of(chosen, is_urgent);
   for (const auto& entry : entries_) {
     const auto first = std::ranges::find(chosen, entry->route, [](const Claim& claim) { return claim.entry->route; });
-    entry->overtaken = entry->has_ordinary_work() &&
+    // If its devices go first, its memory is meant to wait.
+    entry->overtaken = entry->has_ordinary_work() && !entry->devices_first &&
                        (first == chosen.end() ? all_urgent : first->entry != entry.get() && is_urgent(*first));
   }
 }
@@ -90,7 +91,7 @@ std::vector<Claim> Order::claims(Time now) {
     const Urgency urgency = brief ? std::min(demand.urgency, Urgency::kLaterRound) : demand.urgency;
     const bool first_round = urgency == Urgency::kFirstRound;
     const Duration load = first_round ? load_that_outlasts_link(*entry, ahead, slowest_load) : Duration{};
-    const bool devices_first = load > tuning_.tick;
+    const bool devices_first = entry->devices_first = load > tuning_.tick;
     // One that was served only while another's path lagged goes back to waiting.
     const bool near = brief || devices_first || (outflow.begun() && !entry->held_back) || ahead <= soon;
     if (!first_round || devices_first || outflow.memory_left() <= (near ? soon : Bytes{})) outflow.release_devices();
@@ -107,7 +108,7 @@ std::vector<Claim> Order::claims(Time now) {
     } else if (!entry->held_back && devices_first && outflow.has_work(Scope::kDevices)) {
       // It is rounded, or attempts that are about level would change places at every chunk.
       const Duration load_left = load - load % (5 * tuning_.tick);
-      claims.push_back({entry.get(), Urgency::kSlowDevices, Scope::kEverything, /*early=*/false, load_left});
+      claims.push_back({entry.get(), Urgency::kSlowDevices, Scope::kDevices, /*early=*/false, load_left});
     } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
       claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
     }

@@ -8,13 +8,23 @@
 
 namespace baton::transport {
 
+namespace {
+
+// No device takes long over less bulk state than this.
+constexpr Bytes kWorthTiming = 1_MiB;
+
+}  // namespace
+
 Outflow::Outflow(const v1::VmSpec& spec, Bytes largest_device_window, hypervisor::DirtyLog& memory) : memory_(memory) {
   const v1::DeviceGroup* previous = nullptr;
   for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) {
     const bool first_of_group = std::exchange(previous, group) != group;
+    // QEMU does not say how long it takes to load.
+    const bool is_timed = group != &hypervisor::machine_stream() && Bytes{group->state_bytes()} >= kWorthTiming;
     streams_.push_back({.window = hypervisor::window_size(*group, largest_device_window),
                         .first_initial = Bytes{group->initial_bytes()},
-                        .scout = first_of_group || !group->can_regrow()});
+                        .scout = first_of_group || !group->can_regrow(),
+                        .owes_sample = first_of_group && is_timed});
   }
 }
 
@@ -153,14 +163,14 @@ bool Outflow::wants_read(const Stream& stream, Scope scope) const {
   // Few large reads cost less than many small ones.
   if (room < stream.window / 2) return false;
   if (stream.initial_pending && (scope != Scope::kScouts || (stream.scout && !stream.first_batch_end))) return true;
-  return scope == Scope::kDevices && stream.in_round;
+  return scope == Scope::kDevices ? stream.in_round : stream.sample_is_due();
 }
 
 uint64_t Outflow::sendable_end(const Stream& stream, Scope scope) const {
   // Initial state cannot be read while older state fills the window, so that is just as urgent.
   uint64_t end = scope == Scope::kDevices || stream.initial_pending ? stream.read : stream.initial_end;
   if (scope == Scope::kScouts) end = stream.scout ? stream.first_batch_end.value_or(end) : 0;
-  return end;
+  return std::max(end, std::min(stream.read, stream.sample_end));
 }
 
 uint64_t Outflow::sendable(const Stream& stream, Scope scope) const {
@@ -193,7 +203,10 @@ bool Outflow::plan_read(Scope scope, vm::Read& read) {
     vm::Read::Device& device = *read.add_devices();
     device.set_device(number);
     device.set_limit(stream.taken + stream.window.count());
-    device.set_initial_only(!bulk);
+    const bool sample = !bulk && stream.sample_is_due();
+    device.set_initial_only(!bulk && !sample);
+    if (sample) stream.sample_end = device.limit();
+    stream.owes_sample &= !bulk && !sample;
   }
   if (read.devices().empty()) return false;
   refresh();
@@ -304,7 +317,6 @@ void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
 
 // A load of initial state may take any time, and says nothing of the device's rate.
 void Outflow::report_loads(Time now, cluster::HostHeartbeat::VmReport& report) {
-  constexpr Bytes kWorthTiming = 1_MiB;
   const std::optional<Time> since = std::exchange(loads_reported_at_, now);
   for (uint32_t number = 0; number < streams_.size(); ++number) {
     Stream& stream = streams_[number];

@@ -19,7 +19,8 @@ class Outflow {
   // How much of an attempt's state the scheduler is willing to send just now.
   enum class Scope {
     // The first initial state of the devices that cannot regrow, and of one device in each group that can. That
-    // one shows how long the group takes to load, and so how late the others' can be sent.
+    // one shows how long the group takes to load, and so how late the others' can be sent. If the group has much bulk
+    // state, a window of that follows, and shows how fast it is loaded.
     kScouts,
     kInitial,
     // All that its devices have, and no memory.
@@ -84,6 +85,9 @@ class Outflow {
     Bytes window;
     Bytes first_initial;
     bool scout = false;
+    // It has yet to read the bulk state that is to be timed; and where that ends.
+    bool owes_sample = false;
+    uint64_t sample_end = 0;
     uint64_t loaded = 0;
     uint64_t taken = 0;
     uint64_t landed = 0;
@@ -109,6 +113,7 @@ class Outflow {
     uint64_t taken_at_report = 0;
     std::optional<uint64_t> backed_up_at_report;
 
+    bool sample_is_due() const { return owes_sample && first_batch_end && !initial_pending; }
     bool round_sent() const { return !in_round && sent >= round_end; }
   };
 

@@ -8,6 +8,12 @@ bool is_limited_by_destination(const Route& route, const Routes& all, std::optio
   const Duration queue = route.queue() - route.path.return_queue();
   if (queue_to_controller && queue > *queue_to_controller + std::max(*queue_to_controller, noise)) return true;
 
+  // Losses do not say where they happen. But what cuts the host's own way out so far also makes a queue there.
+  constexpr double kCollapse = 16;
+  const bool collapsed =
+      route.is_losing && kCollapse * route.path.rate().bytes_per_s < route.path.best_rate().bytes_per_s;
+  if (collapsed && queue_to_controller && *queue_to_controller < noise) return true;
+
   // Beside a much faster route, less of a queue shows it; or losses do, where switches' queues are too short to see.
   // That route may have met the host's queue since its first ping, so its queue counts from the host's least trip.
   return std::ranges::any_of(all, [&](const auto& each) {

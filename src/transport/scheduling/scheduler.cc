@@ -154,12 +154,6 @@ void Scheduler::report(Time now, const VmName& vm, std::optional<Duration> queue
       is_limited_by_destination(route, routes_, queue_to_controller, kNoQueue * tuning_.slack));
 }
 
-Duration Scheduler::time_to_load(const VmName& vm) const {
-  const Entry* entry = find(vm);
-  const Rate rate = entry ? entry->outflow.demand().load_rate : Rate{};
-  return rate.known() ? rate.time_for(entry->outflow.longest_stream_left()) : Duration{};
-}
-
 bool Scheduler::on_received(Time now, LinkId link, const peer::Received& received) {
   Path& path = routes_.at(link).path;
   const auto chunks = path.on_received(now, received);

@@ -58,6 +58,7 @@ class Scheduler {
   const cluster::Allowance& allowance() const { return allowance_; }
   // While its link was busy.
   Rate rate() const;
+  bool rate_is_settled() const { return meter_.settled(); }
   // Adds what the VM's path and its destination's devices are taking. See is_limited_by_destination for the queue.
   void report(Time now, const VmName& vm, std::optional<Duration> queue_to_controller,
               cluster::HostHeartbeat::VmReport& report);
@@ -66,9 +67,6 @@ class Scheduler {
     const Entry* entry = find(vm);
     return !entry || entry->held_back;
   }
-  // How long the slowest of the destination's devices needs for the bulk state that it has yet to be sent. 0 if
-  // unknown.
-  Duration time_to_load(const VmName& vm) const;
   bool is_idle(LinkId link) const { return routes_.at(link).path.in_flight().none(); }
 
  private:

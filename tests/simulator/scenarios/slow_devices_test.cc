@@ -109,7 +109,14 @@ Duration drain_six_of(const v1::VmSpec& spec) {
 
 // The link needs 3.1 s for all six. If the last VM's devices waited for its turn, they would load until after 4.5 s.
 TEST(SlowDevices, ADrainFeedsThemWhileEarlierVmsMemoryWaits) {
-  EXPECT_LT(drain_six_of(with_slow_devices(0, 1ms, 0).spec), 4s);
+  EXPECT_LT(drain_six_of(with_slow_devices(0, 1ms, 0).spec), 3400ms);
+}
+
+// The link needs 2 s for its memory, and its devices as long for their state.
+TEST(SlowDevices, TheyAreFedFromTheStartThoughTheirVmHasMuchMemory) {
+  Alone alone = with_slow_devices(0, 1ms, 0);
+  alone.spec.set_memory_bytes(alone.link.in(2s).count());
+  EXPECT_LT(time_taken(migrate(alone)), 2700ms);
 }
 
 TEST(SlowDevices, OnAFastPathTheirLongPausesDoNotStopOtherMigrations) {
