@@ -65,6 +65,8 @@ The drain of 16 guests, at loads of 30 to 80 on 32 cores; the last two changes w
 **A mistake.** The first build forgot a replaced source's process, but not that it had once been announced as a destination, and so wrote the end of an empty `optional`.
 Only the simulator met that, in one seed, after a claim whose outcome was unknown.
 
+A draft now lasts through precopy, so a destination that crashes leaves one. It is named by the token that the source has from `Accept`, and the source removes it when the attempt fails.
+
 ## What is left
 
 The queue is each host's own. Many hosts that saturate one server still lengthen each other's claims, and only the timing before a pause then holds a guest back.

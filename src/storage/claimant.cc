@@ -84,6 +84,7 @@ void Claimant::on_process(Holder process) {
   process.set_token(registry_.new_token());
   if (!adopted_) process.set_first_token(process.token());
   process_ = std::move(process);
+  has_drafted_ = false;
   start_over();
 }
 
@@ -119,6 +120,11 @@ void Claimant::record_no_grant(const Holder& destination) {
   claims::End end;
   end.set_never_ran(true);
   ends_to_write_.push_back({destination, end});
+}
+
+// That is safe at any time: a claim whose draft has gone is written anew.
+void Claimant::discard_draft_of(const Holder& destination) {
+  if (!writes_no_claims(destination)) registry_.storage().discard(draft_file(vm_, destination.token()));
 }
 
 void Claimant::on_overtaken() {
@@ -480,7 +486,8 @@ bool Claimant::has_draft_of(const claims::Claim& claim) const {
 
 void Claimant::write_draft() {
   discard_draft();
-  draft_ = std::make_shared<Draft>(Draft{draft_file(vm_, registry_.new_token()), to_text(claim_to_write())});
+  const uint64_t name = std::exchange(has_drafted_, true) ? registry_.new_token() : process_->token();
+  draft_ = std::make_shared<Draft>(Draft{draft_file(vm_, name), to_text(claim_to_write())});
   const uint64_t known = need_ == Need::kShare ? number_ : 0;
   Storage& storage = registry_.storage();
   auto on_written = then([this, known](const Result& result) {

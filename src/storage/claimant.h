@@ -58,6 +58,8 @@ class Claimant {
   void record_end(const claims::End& end);
   // A destination that this host's claim may name will never get its grant. That is its end, whatever its host says.
   void record_no_grant(const claims::Holder& destination);
+  // An attempt with that destination has failed. If its host has crashed, nobody else would remove its draft.
+  void discard_draft_of(const claims::Holder& destination);
   // The process has read a claim that leaves it out, so the one that this host remembers is not the newest.
   void on_overtaken();
   // The record says that the process has been replaced. If that was by the destination in this host's claim, that has
@@ -217,6 +219,8 @@ class Claimant {
   Time announced_at_ = kNever;
   // The call that writes it can tell from this whether it is still wanted, even once this object has gone.
   std::shared_ptr<Draft> draft_;
+  // No name is used twice, and only the process's first draft has its token for one.
+  bool has_drafted_ = false;
   // The process may be named by an earlier run's token; and one that was has ended, which the registry has to say.
   bool adopted_;
   bool dropped_ = false;

@@ -161,6 +161,23 @@ TEST(ArrivingGuestsPause, IsToldOfTheLocksThatItWillWaitFor) {
   EXPECT_GE(host.frame().turn().claim_us(), 300'000);
 }
 
+TEST(CrashedDestinationsDraft, IsRemovedByItsSource) {
+  Host destination{"b", /*real=*/false};
+  destination.accept();
+  const std::string draft = "vms/vm/.draft-" + std::to_string(destination.token);
+  ASSERT_TRUE(destination.files().contains(draft));
+
+  Script source{"a", /*adopted=*/true};
+  source.vm("found { epoch: 5 }");
+  source.attempt_is("OPEN");
+  source.link_up();
+  source.peer("accept { registration: 1 claim_token: " + std::to_string(destination.token) + " }");
+  source.files()[draft] = "";
+  source.link_down();
+  source.vm("renounced {}");
+  EXPECT_FALSE(source.files().contains(draft));
+}
+
 TEST(RefusedMount, TakesNoArrival) {
   Host host{"b", /*real=*/false};
   host.mount_is_found_to_be("it hides locks");

@@ -228,6 +228,8 @@ cluster::Change Custody::settle_attempt() const {
 void Custody::end_attempt(Actions& actions) {
   if (destination_ && destination_->never_ran()) record_never_ran(destination_->attempt().value);
   if (source_) ending_ = source_->ending();
+  const bool has_failed = source_ && (!source_->granted() || !record_holds(source_->attempt()));
+  if (has_failed && host_.name.is(record().owner())) claim_.discard_draft_of(source_->receiver());
   if (destination_) ending_ = destination_->ending();
   // One that failed before the grant has said so itself.
   if (destination_ || (source_ && source_->granted())) actions.add(action::Entered{v1::PHASE_CLEANUP});
