@@ -65,6 +65,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [bounds-and-revocation](bounds-and-revocation.md): one walk over the schema, an account for each caller, and closing gRPC's sockets
 - [claims](claims.md): numbered files on shared storage, against a lock and against waiting for hosts
 - [storage-folder](storage-folder.md): who calls a mount that may hang, what a claim costs, and how two hosts check their mounts
+- [old-claims](old-claims.md): what deleting them would take
 - [backends](backends.md): typed settings against opaque ones, the test hook, and the journal
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
 - [against-virsh](against-virsh.md): real guests against their targets and `virsh migrate`, and where a blackout goes

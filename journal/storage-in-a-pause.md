@@ -67,6 +67,19 @@ Only the simulator met that, in one seed, after a claim whose outcome was unknow
 
 A draft now lasts through precopy, so a destination that crashes leaves one. It is named by the token that the source has from `Accept`, and the source removes it when the attempt fails.
 
+## Guests with disks
+
+`real-guests.toml` with `storage.delay_ms=10` and `storage.requests_s=500`, one run each at a load of about 45. The aim was a pause of 100 ms, and every guest moved.
+
+| | Moved | Pause: median, longest | Requests a second |
+| --- | --- | --- | --- |
+| 3 guests | 3 | 61, 73 ms | 220 |
+| 24 guests, each with 2 writes a second | 24 | 77, 122 ms | 375 |
+| The file as it is: 10 writes a second | **17 of 24** | **196, 336 ms**; two were over the budget | 500, throughout |
+
+A guest's write is at least a write and a sync, so in the last row the guests alone ask for 480 of the 500, and Baton's calls wait behind theirs.
+No pause of 100 ms is to be had from that server. But pauses that were predicted just within the budget overran or were undone: one timing is a poor guess of a queue that varies.
+
 ## What is left
 
 The queue is each host's own. Many hosts that saturate one server still lengthen each other's claims, and only the timing before a pause then holds a guest back.
