@@ -15,11 +15,20 @@ with TLS on and the same new seeds. A cell holds each run's figure. A run counts
 [The journal](../../journal/baseline.md) says what the figures mean."""
 
 _WITH_START_UP = ("drain_s", "destination_start_s", "pause_ms.max", "cpu_s_per_gib", "destination_start_cpu_s_per_gib")
-_DRAIN = ("drain_s", "drain_over_floor", "pause_ms.p50", "pause_ms.p99", "pause_ms.max", "cpu_s_per_gib")
+_DRAIN = (
+    "drain_s",
+    "drain_over_floor",
+    "hosts_emptied",
+    "pause_ms.p50",
+    "pause_ms.p99",
+    "pause_ms.max",
+    "cpu_s_per_gib",
+)
 _TAIL = (
     "faults",
     "peak_at_once",
     "drain_over_floor",
+    "hosts_emptied",
     "pause_ms.p50",
     "pause_ms.p99",
     "pause_ms.max",
@@ -50,6 +59,7 @@ def write(results, folder):
         ("From 1 to 16 devices", cases.BY_DEVICES.values(), partial(_growth, "devices", cases.BY_DEVICES)),
         ("Rollouts", cases.ROLLOUTS, _rollouts),
         ("Dead hosts", cases.FENCING, partial(_worst_runs, cases.FENCING)),
+        ("A cell of 10,000 hosts", cases.CELL, partial(_worst_runs, cases.CELL)),
         ("Real guests, against virsh", cases.REAL_GUESTS, _real_guests),
     ):
         is_measured = any(results.contenders(case) for case in measured)
@@ -102,7 +112,7 @@ def _rollouts(results, _folder):
 
 def _real_guests(results, _folder):
     yield "The guests were emulated. virsh is named by its --virsh: workloads/README.md explains that."
-    figures = ("drain_s", "drain_over_floor", "pause_ms.p99", "blackout_ms.p50", "blackout_ms.p99")
+    figures = ("drain_s", "drain_over_floor", "hosts_emptied", "pause_ms.p99", "blackout_ms.p50", "blackout_ms.p99")
     yield _table(results, cases.REAL_GUESTS, figures)
     for case in filter(results.contenders, cases.REAL_GUESTS):
         if case.at_most and case is not cases.WITHOUT_DEVICES:

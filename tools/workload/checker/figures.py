@@ -3,8 +3,10 @@
 import collections
 import itertools
 import math
+from typing import Any
 
 from . import complaints, control_plane, fencing, floor, forecasts, real_guests, rollouts, tenants
+from .timeline import Timeline
 
 
 def percentile(values, rank):
@@ -15,23 +17,29 @@ def percentile(values, rank):
 def compute(timeline):
     completed = [migration for migration in timeline.reported if migration.completed]
     failed = [migration for migration in timeline.reported if not (migration.completed or migration.relocated)]
-    pauses = [pause for pause in timeline.pauses if pause.run]
-    source_pauses_us = [over.get("pause_us") for over in timeline.events["attempt_over"]]
+    pauses = [pause for pause in timeline.pauses if pause.run and not pause.is_long]
+    source_pauses_us = [over.get("pause_us") for over in _ends_of_live_attempts(timeline)]
     busy_s = max((migration.ended for migration in completed), default=timeline.zero) - timeline.zero
     hollow_stale_acks = sum(each.report["stale_acks"] for each in timeline.reported if each.vm.hollow)
     drains = floor.scored_drains(timeline)
+    restarts = list(fencing.restarts(timeline))
     return {
         "completed": len(completed),
         "failed": dict(collections.Counter(str(migration.report["reason"]) for migration in failed)),
         "peak_at_once": _peak_at_once(timeline),
         "completed_per_hour": _ratio(len(completed) * 3600, busy_s),
         **_worst_drain(drains),
+        "hosts_emptied": _hosts_emptied(timeline),
+        "long_pauses": sum(migration.method == "long_pause" for migration in completed),
+        "long_pause_ms": _spread(pause.ms for pause in timeline.pauses if pause.run and pause.is_long),
+        "drain_restarts": sum(each.method == "restart" and each.relocated for each in timeline.reported),
         "time_left_error": _rounded(forecasts.worst_error(timeline)),
         "time_left_given": _rounded(forecasts.share_given(timeline)),
         "bottleneck": forecasts.usual_bottleneck(timeline),
         "tenants_kept": _rounded(tenants.goodput_kept(timeline.events["tenants"], drains)),
         "attempts_lost": _attempts_lost(timeline),
-        "restart_s": _spread(fencing.restarts_s(timeline)),
+        "restart_s": _spread(restart.ran - restart.struck for restart in restarts),
+        "restart_after_fence_s": _spread(max(restart.ran - restart.fenced, 0) for restart in restarts),
         "powered_off": fencing.powered_off(timeline),
         **rollouts.figures(timeline),
         "blackout_ms": _spread(real_guests.blackouts_ms(timeline)),
@@ -46,7 +54,8 @@ def compute(timeline):
         "migration_s": _spread(migration.took_s for migration in completed),
         "abort_s": _spread(migration.took_s for migration in failed),
         "outage_after_heal_s": _spread(_outages_after_heal(timeline)),
-        "api_ms": _spread(_api_latencies(timeline)),
+        "api_ms": _spread(_api_latencies(timeline, recent=False)),
+        "recent_api_ms": _spread(_api_latencies(timeline, recent=True)),
         "stale_acks": sum(not ack["accepted"] for ack in timeline.events["ack"]) + hollow_stale_acks,
         "faults": len(timeline.faults),
         "faults_missed": len(timeline.events["missed"]),
@@ -73,10 +82,25 @@ def _spread(values):
     return {name: _rounded(percentile(values, rank)) for name, rank in (("p50", 50), ("p99", 99), ("max", 100))}
 
 
+def _ends_of_live_attempts(timeline: Timeline) -> list[dict[str, Any]]:
+    long = {label for label, attempt in timeline.attempts.items() if attempt.migration.is_last_resort}
+    return [over for over in timeline.events["attempt_over"] if over.get("attempt") not in long]
+
+
+def _hosts_emptied(timeline: Timeline) -> float | None:
+    """Each host as its last drain left it. One that was undrained meanwhile does not count."""
+    emptied = {}
+    for drain in timeline.drains.values():
+        if drain.undrained >= (drain.over["t"] if drain.over else math.inf):
+            occupied = {timeline.host_of(vm, timeline.drained_at(drain, vm)) for vm in timeline.plan.vms.values()}
+            emptied |= {host: host not in occupied for host in drain.hosts}
+    return round(sum(emptied.values()) / len(emptied), 4) if emptied else None
+
+
 def _prediction_errors(timeline):
     """How much longer, and how much shorter, each switchover's pause was than its source had predicted."""
     measured = [
-        over for over in timeline.events["attempt_over"] if over.get("pause_us") and "predicted_pause_us" in over
+        over for over in _ends_of_live_attempts(timeline) if over.get("pause_us") and "predicted_pause_us" in over
     ]
     errors_ms = [(over["pause_us"] - over["predicted_pause_us"]) / 1000 for over in measured]
     return {
@@ -103,7 +127,7 @@ def _attempts_lost(timeline):
     for migration in sorted(timeline.migrations, key=lambda each: each.ended):
         report = migration.report or {"attempts": 0, "drain": None}
         if attempts := max(len(migration.attempts), report["attempts"]):
-            task = (report["drain"], migration.vm.name)
+            task = (report["drain"], migration.vm.name, migration.method)
             lost += attempts - 1 + (task in failed_before)
             failed_before.discard(task)
             if report["drain"] and not migration.completed:
@@ -139,10 +163,11 @@ def _outages(timeline):
                 yield down, (before["host"], destinations.get(id(before), run["host"])), run
 
 
-def _api_latencies(timeline):
+def _api_latencies(timeline, recent: bool):
     """Those of the workload's api_clients, if it has any; else the operator's own."""
     client = "reader" if timeline.workload.api_clients else "operator"
-    return (ms for calls in timeline.events["api_calls"] if calls["client"] == client for ms in calls["ms"])
+    of_client = (calls for calls in timeline.events["api_calls"] if calls["client"] == client)
+    return (ms for calls in of_client if calls.get("recent", False) == recent for ms in calls["ms"])
 
 
 def _cost(timeline, completed):

@@ -27,6 +27,13 @@ _DISK_BYTES = 4 * MIB
 # What Linux and its initial RAM disk make nonzero; and what they and the firmware leave no program room in.
 _SYSTEM_MIB = 56
 _RESERVED_MIB = 80
+# Above this size Linux uses huge pages, and keeps much more free for them. These are from MemAvailable, at 1 to 8 GiB.
+_SMALL_MIB = 512
+_RESERVED_IF_LARGE_MIB = 136
+_KERNELS_SHARE = 0.025
+# From this size a q35 machine has memory above 4 GiB. Linux then has one more zone, and buffers for 32-bit devices.
+_SPLIT_FROM_MIB = 2816
+_RESERVED_IF_SPLIT_MIB = 104
 
 
 def check_machine(programs: Path) -> None:
@@ -65,10 +72,18 @@ def addresses(plan: Plan) -> dict[str, str]:
     return {vm.name: str(_NETWORK[number]) for number, vm in enumerate(plan.real_guests, start=2)}
 
 
+def _room_mib(memory_mib: int) -> int:
+    """The most that a guest's program can fill."""
+    if memory_mib <= _SMALL_MIB:
+        return memory_mib - _RESERVED_MIB
+    room = round(memory_mib * (1 - _KERNELS_SHARE)) - _RESERVED_IF_LARGE_MIB
+    return room - _RESERVED_IF_SPLIT_MIB if memory_mib >= _SPLIT_FROM_MIB else room
+
+
 def command_line(vm: Vm, plan: Plan) -> str:
     """Its own program makes the writes that a simulated VM would, though evenly."""
     group, memory_mib = vm.group, vm.memory_bytes // MIB
-    fill_mib = max(1, min(round(memory_mib * (1 - group.zero_fraction)) - _SYSTEM_MIB, memory_mib - _RESERVED_MIB))
+    fill_mib = max(1, min(round(memory_mib * (1 - group.zero_fraction)) - _SYSTEM_MIB, _room_mib(memory_mib)))
     # A guest can tell whether a device answers as it did before only if that device's state never changes.
     steady = all(not (each.dirty_mib_s or each.shrink) for each in group.devices)
     settings = {
