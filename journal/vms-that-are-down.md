@@ -62,6 +62,8 @@ On a machine at a load of 60, the store took over 200 ms with nothing queued, an
 In the first, the runner's own fences took 28 s. A migration that was handed over to a dead host must wait for that host's fence, so this hides the restarts' pace and probably sets the drain's end.
 That is why the second case exists. In it the drain moved at least 246 VMs in every two seconds of the restarts until it ran out of them, as it had before the fence.
 
+With `controller_cores=1` there is no result. On that machine, where other work shared the one core, the fleet had not started within five minutes.
+
 ## What is left
 
 - Three fifths of the 3.6 s above is searches for VMs to move aside. Each line tries one whenever room appears, even if that is only room which another claim has left for a different host.
