@@ -32,7 +32,7 @@ inline void streaming_copy(std::span<const std::byte> from, std::byte* to) {
   // Whoever is told of the bytes next must see them.
   _mm_sfence();
 #endif
-  std::ranges::copy(from.subspan(done), to + done);
+  std::copy_n(from.data() + done, from.size() - done, to + done);
 }
 
 }  // namespace baton

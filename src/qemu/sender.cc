@@ -363,7 +363,7 @@ void Sender::fill_window(uint64_t limit) {
     const std::span<std::byte> room = stream_->next(limit);
     length = std::min(room.size(), from.size());
     const std::span<const std::byte> bytes = from.bytes().first(length);
-    std::ranges::copy(bytes, room.begin());
+    std::copy_n(bytes.data(), length, room.data());
     stream_->hash(bytes);
     stream_->advance(length);
   }

@@ -60,7 +60,8 @@ class Window {
   // A large read will have left the cache by the time that it is sent.
   void put(std::span<const std::byte> bytes, size_t at) const {
     if (Bytes{bytes.size()} >= 1_MiB) return streaming_copy(bytes, ring_.data() + at);
-    std::ranges::copy(bytes, ring_.data() + at);
+    // GCC 12 makes std::ranges::copy move constant bytes one at a time.
+    std::copy_n(bytes.data(), bytes.size(), ring_.data() + at);
   }
 
   std::span<std::byte> ring_;

@@ -91,7 +91,7 @@ void load_region(Reader& file, uint64_t offset, const Region& region) {
     for_each_piece(region, run, [&](uint64_t block, std::span<std::byte> piece) {
       const std::string bytes = file.read(offset + block * block_size, piece.size());
       if (bytes.size() != piece.size()) return false;
-      std::ranges::copy(std::as_bytes(std::span(bytes)), piece.begin());
+      std::copy_n(std::as_bytes(std::span(bytes)).data(), piece.size(), piece.data());
       if (is_zero(piece)) return true;
       const Run blocks{block, piece.size() / block_size};
       region.allocate(blocks);
