@@ -30,6 +30,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [leaving-congestion-to-the-kernel](leaving-congestion-to-the-kernel.md): the present transport, one window of rate times round trip, against four others
 - [where-a-full-drain-loses-time](where-a-full-drain-loses-time.md): the start, the middle and the end of `drain-2000`, and what did not speed it up
 - [keeping-sources-apart](keeping-sources-apart.md): why a source fills one destination after another
+- [a-drains-processor-time](a-drains-processor-time.md): what a migration costs, what did not make it cheaper, and why attempts were lost with no fault
 - [the-tail-of-a-drain](the-tail-of-a-drain.md): slow devices' state before memory, a path that stayed slow for good, and long paths that lose packets
 - [repeated-chunks](repeated-chunks.md): which copy of a stalled chunk counts
 - [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue, against paced rates
@@ -99,7 +100,6 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [vfio-devices](vfio-devices.md): starting guests with real devices, and giving each device to one guest
 - [the-lab](the-lab.md): KVM, NFS and real reboots with no hardware, and what Debian 13 took
 - [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped
-- [drain-is-slower-than-0.3.0](drain-is-slower-than-0.3.0.md): 8% on the main figure, untraced
 - [full-runs](full-runs.md): each full run of the tests, and what failed in it
 - [the-manual](the-manual.md): which pages there are, and what went beside the code
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)

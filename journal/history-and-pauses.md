@@ -17,4 +17,4 @@ A first version left a killed process's private file to the readers. A source is
 
 Agents already logged from a thread of their own. `baton-qemu` now does too.
 
-**Cost.** Two wake-ups for each event and a thread for each process, only with `--history`. It was not timed.
+**Cost.** Two wake-ups for each event and a thread for each process, only with `--history`. That was [about 2% of a drain](a-drains-processor-time.md), so the commonest events now avoid the wake-ups.

@@ -81,4 +81,4 @@ redirection to act. So its first three VMs are spread. `crowd` and `slow-loads` 
   alone gave 1.11, though with only 1,644 migrations at once. 00dfcc2's 1.15 had 32 cores for the hosts; we did not run it again.
 - Headers and state that is sent again now come to 1.085.
 
-[The next entry](drain-is-slower-than-0.3.0.md) goes on from there.
+[a-drains-processor-time](a-drains-processor-time.md) goes on from there.

@@ -161,7 +161,10 @@ TARGETS = [
 ]
 
 _MAIN_NUMBER = Case(
-    "drain-2000-2ms", "drain-2000", _network(rtt_ms=2, jitter_ms=0.5), _at_most(1.12, 40) | {"api_ms.p99": 200}
+    "drain-2000-2ms",
+    "drain-2000",
+    _network(rtt_ms=2, jitter_ms=0.5),
+    _at_most(1.1, 25, attempts_lost=0, cpu_s_per_gib=20) | {"api_ms.p99": 200},
 )
 _SHORT_QUEUES = _target("short-queues", _at_most(1.1, 120, attempts_lost=0))
 _FEW_SPARES = _target("few-spares", _at_most(1.15, 120, attempts_lost=0))
