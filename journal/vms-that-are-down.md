@@ -67,5 +67,6 @@ With `controller_cores=1` there is no result. On that machine, where other work 
 ## What is left
 
 - Three fifths of the 3.6 s above is searches for VMs to move aside. Each line tries one whenever room appears, even if that is only room which another claim has left for a different host.
+- Recounting a host walks its VMs, so the work still grows with how many one host has. The test of the work failed with all of them on one host, and now has 50 on each.
 - VMs that have room but for their group are each tried whenever room appears.
 - VMs whose start has failed, and stopped guests of fenced hosts, still poll. Placing such a guest rehearses the restart of every VM that is down.
