@@ -24,8 +24,8 @@ set_source_files_properties(shim/shim_link.cc PROPERTIES OBJECT_DEPENDS ${shim_f
                             COMPILE_DEFINITIONS BATON_SHIM_FILE="${shim_file}")
 
 baton_library(baton_qemu_pages
-  SOURCES pages/arriving_pages.cc pages/frame_reader.cc pages/huge_pages.cc pages/leaving_pages.cc pages/page_hashes.cc
-          pages/splitter.cc
+  SOURCES pages/allocator.cc pages/arriving_pages.cc pages/frame_reader.cc pages/huge_pages.cc pages/leaving_pages.cc
+          pages/page_hashes.cc pages/splitter.cc
   USES baton_handover baton_vm_link xxhash)
 
 baton_library(baton_qemu

@@ -326,10 +326,8 @@ void Sender::serve_read() {
 // The agent's first round lasts for as long as the stream grows, and takes in the pages that have been found at each
 // answer. So during the first scan every read is answered soon, and with something.
 void Sender::serve_read_beside_pages(uint64_t limit) {
-  if (pages_->is_first_scan()) {
-    if (Time::clock::now() < read_->answer_by) return;
-    if (pages_->stream().size() == 0) pages_->add_empty_frame();
-  }
+  if (pages_->is_first_scan() && Time::clock::now() < read_->answer_by) return;
+  pages_->tell_huge_pages();
   fill_window(limit);
   answer_read();
   // This ends the stream's part in the agent's round.

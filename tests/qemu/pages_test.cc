@@ -165,6 +165,18 @@ TEST_F(Pages, ThatWereNeverTouchedOrAreZeroAreNeitherSentNorAllocated) {
   EXPECT_LE(theirs.memory().allocated(), hypervisor::MemoryFile::kHugePage * 3);
 }
 
+TEST_F(Pages, AreAllocatedAheadOnlyWhereTheGuestUsesThem) {
+  for (uint64_t page = 1024; page < 1536; ++page) write(page, 1);
+  write(4096, 1);
+  scan_all();
+  leaving.tell_huge_pages();
+  const std::array<uint32_t, 1> beyond{kPages};
+  leaving.stream().add_frames(FrameKind::kHugePages, std::as_bytes(std::span(beyond)));
+  arriving.add(leaving.stream().bytes());
+  while (theirs.memory().resident_pages(1024 * kPageSize, 512 * kPageSize) < 512) std::this_thread::yield();
+  EXPECT_LE(theirs.memory().allocated(), hypervisor::MemoryFile::kHugePage * 2);
+}
+
 TEST_F(Pages, ThatBecomeZeroAreSentOnlyIfTheDestinationHasOtherBytes) {
   write(3, 1);
   scan_all();

@@ -150,7 +150,8 @@ uint64_t MemoryFile::resident_pages(uint64_t offset, uint64_t length) const {
   BATON_CHECK(length <= kUnit.count());
   std::array<unsigned char, kUnit.count() / kSmallPage> pages{};
   ::mincore(base_ + offset, length, pages.data());
-  return std::ranges::count_if(pages, [](unsigned char page) { return (page & 1) != 0; });
+  return std::ranges::count_if(std::span(pages).first(round_up(length, kSmallPage) / kSmallPage),
+                               [](unsigned char page) { return (page & 1) != 0; });
 }
 
 void MemoryFile::release(uint64_t offset, uint64_t length) const {

@@ -13,9 +13,21 @@ constexpr const char* kDamaged = "the VM's state was damaged on its way here";
 
 }  // namespace
 
+bool ArrivingPages::begins(std::byte first) {
+  const auto kind = static_cast<FrameKind>(first);
+  return kind == FrameKind::kStream || kind == FrameKind::kStreamAfterPages || kind == FrameKind::kHugePages;
+}
+
 void ArrivingPages::add(std::span<const std::byte> frames) try {
   reader_.add(frames);
   while (const std::optional<FrameReader::Frame> frame = reader_.next()) {
+    if (frame->kind == FrameKind::kHugePages) {
+      std::vector<uint32_t> numbers(frame->payload.size() / sizeof(uint32_t));
+      std::ranges::copy(frame->payload.first(numbers.size() * sizeof(uint32_t)),
+                        std::as_writable_bytes(std::span(numbers)).begin());
+      allocator_.allocate(numbers);
+      continue;
+    }
     const bool is_held = frame->kind == FrameKind::kStreamAfterPages;
     if (!is_held && (frame->kind != FrameKind::kStream || held_.size() > 0)) throw handover::CorruptState(kDamaged);
     (is_held ? held_ : for_qemu_).add(frame->payload);

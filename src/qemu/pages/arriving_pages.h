@@ -1,6 +1,7 @@
 // A destination, when the agent lands the guest's pages in shared memory and the stream has only the rest.
 #pragma once
 
+#include "qemu/pages/allocator.h"
 #include "qemu/pages/frame_reader.h"
 #include "qemu/pages/page_hashes.h"
 
@@ -9,10 +10,11 @@ namespace baton::qemu {
 class ArrivingPages {
  public:
   // Whether a stream that begins with this byte is of that kind. Any other is QEMU's own.
-  static bool begins(std::byte first) { return first == static_cast<std::byte>(FrameKind::kStream); }
+  static bool begins(std::byte first);
 
   // Throws std::system_error.
-  explicit ArrivingPages(const hypervisor::SharedLayout& layout) : layout_(layout), hashes_(layout) {}
+  explicit ArrivingPages(const hypervisor::SharedLayout& layout)
+      : layout_(layout), allocator_(layout.memory()), hashes_(layout) {}
 
   // More of the source's stream. Throws handover::CorruptState.
   void add(std::span<const std::byte> frames);
@@ -36,6 +38,7 @@ class ArrivingPages {
   ByteQueue for_qemu_;
   ByteQueue held_;
   bool is_built_ = false;
+  Allocator allocator_;
   PageHashes hashes_;
 };
 

@@ -74,6 +74,20 @@ void LeavingPages::mark(size_t index, uint64_t pages, uint64_t nonzero) {
     layout_.dirty_count() += static_cast<int64_t>(layout_.dirty().set(run));
   });
   unhashed_pages_ -= std::popcount(pages);
+
+  // One word stands for its huge page. The agent gives one to no fewer pages than that.
+  constexpr size_t kWordsInAHugePage =
+      hypervisor::MemoryFile::kHugePage.count() / kPage.count() / hypervisor::kWordBits;
+  if (index % kWordsInAHugePage != 0 || std::cmp_less(std::popcount(found), hypervisor::kWordBits / 2)) return;
+  const std::scoped_lock lock(huge_pages_mutex_);
+  huge_pages_.push_back(index / kWordsInAHugePage);
+}
+
+void LeavingPages::tell_huge_pages() {
+  const std::scoped_lock lock(huge_pages_mutex_);
+  if (huge_pages_.empty() && (!is_first_scan_ || stream().size() > 0)) return;
+  stream().add_frames(FrameKind::kHugePages, std::as_bytes(std::span(huge_pages_)));
+  huge_pages_.clear();
 }
 
 Bytes LeavingPages::named() const {

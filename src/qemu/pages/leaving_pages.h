@@ -8,6 +8,8 @@
 // that they had. The first scan names every page.
 #pragma once
 
+#include <mutex>
+
 #include "qemu/pages/page_hashes.h"
 #include "qemu/pages/splitter.h"
 
@@ -44,7 +46,9 @@ class LeavingPages {
   uint64_t digest() const { return hashes_.digest(); }
   ByteQueue& stream() { return splitter_.stream(); }
   const ByteQueue& stream() const { return splitter_.stream(); }
-  void add_empty_frame() { splitter_.add_empty_frame(); }
+  // Adds a frame to the stream, with the huge pages that the first scan has found in use since the last one.
+  // During that scan it never leaves the stream empty.
+  void tell_huge_pages();
 
  private:
   struct Scan {
@@ -69,6 +73,8 @@ class LeavingPages {
   std::atomic<uint64_t> unhashed_pages_ = 0;
   // The pages that have ever been marked. The destination holds zeros for all others.
   const hypervisor::ZeroedWords marked_;
+  std::mutex huge_pages_mutex_;
+  std::vector<uint32_t> huge_pages_;
   // Last, so that its threads end first.
   PageHashes hashes_;
 };

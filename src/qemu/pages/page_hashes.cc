@@ -1,13 +1,13 @@
-// Pages are read from the file. Through a mapping, one that was never touched would be allocated. Nor does it skip what
-// SEEK_DATA or mincore() calls a hole: they say that of a page which the kernel is moving or collapsing, too.
+// Pages that may be holes are read from the file, since the mapping would allocate them. They cannot be taken for
+// zeros: SEEK_DATA and mincore() also say "hole" of a page that the kernel is moving or collapsing.
 #include "qemu/pages/page_hashes.h"
 
-#include <sched.h>
 #include <sys/eventfd.h>
 #include <xxh_x86dispatch.h>
 
 #include <cstring>
 
+#include "base/cpu/cores.h"
 #include "base/scheduling.h"
 #include "hypervisor/shape.h"
 
@@ -24,9 +24,10 @@ constexpr size_t kMostThreads = 6;
 // Those of 4 GiB. Gathering many more would keep the watchdog from its turn.
 constexpr size_t kWordsInABatch = 16384;
 
-size_t usable_cores() {
-  cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : kMostThreads;
+// The processor's own prefetching starts afresh at each page.
+void prefetch(const std::byte* page) {
+  constexpr size_t kCacheLine = 64;
+  for (size_t at = 0; at < kPage; at += kCacheLine) __builtin_prefetch(page + at, /*write=*/0, /*locality=*/2);
 }
 
 uint64_t hash_of(uint64_t page, const std::byte* bytes) {
@@ -91,7 +92,7 @@ uint64_t PageHashes::begin_batch() {
 }
 
 void PageHashes::start_threads(size_t count) try {
-  if (count > 0) count = std::min(count, usable_cores());
+  if (count > 0) count = std::min<size_t>(count, count_usable_cores());
   while (threads_.size() < count) {
     threads_.emplace_back([this](const std::stop_token& stop) {
       set_haste(Haste::kNone);
@@ -109,16 +110,29 @@ void PageHashes::work(const std::stop_token& stop) {
   }
 }
 
+// A short run is copied in less time than it takes to ask whether it is in memory, and to map it.
+const std::byte* PageHashes::read(hypervisor::Run run, std::span<std::byte> copy) {
+  const hypervisor::MemoryFile& memory = layout_.memory();
+  const uint64_t offset = run.first * kPage;
+  const size_t length = run.count * kPage;
+  if (run.count >= kWordBits / 4 && memory.resident_pages(offset, length) == run.count) {
+    return memory.bytes(offset, length).data();
+  }
+  const ssize_t copied = ::pread(memory.fd(), copy.data(), length, static_cast<off_t>(offset));
+  if (std::cmp_not_equal(copied, length)) read_error_ = copied < 0 ? errno : EIO;
+  return copy.data();
+}
+
 void PageHashes::hash(const Word& word) {
-  alignas(64) std::array<std::byte, kWordBits * kPage> bytes;
+  alignas(64) std::array<std::byte, kWordBits * kPage> copy;
   uint64_t nonzero = 0;
   uint64_t change = 0;
   hypervisor::for_each_run(word.index, word.pages, [&](hypervisor::Run run) {
-    const size_t length = run.count * kPage;
-    const ssize_t read = ::pread(layout_.memory().fd(), bytes.data(), length, static_cast<off_t>(run.first * kPage));
-    if (std::cmp_not_equal(read, length)) read_error_ = read < 0 ? errno : EIO;
+    const std::byte* const bytes = read(run, copy);
     for (uint64_t page = run.first; page < run.end() && read_error_ == 0; ++page) {
-      const uint64_t fresh = hash_of(page, &bytes[(page - run.first) * kPage]);
+      const std::byte* const content = bytes + (page - run.first) * kPage;
+      if (page + 1 < run.end() && bytes != copy.data()) prefetch(content + kPage);
+      const uint64_t fresh = hash_of(page, content);
       if (fresh != 0) nonzero |= hypervisor::mask_of({page, 1});
       // The table stays unallocated where the memory is.
       if (fresh != hashes_[page]) change += fresh - std::exchange(hashes_[page], fresh);

@@ -41,6 +41,7 @@ class PageHashes {
   uint64_t begin_batch();
   void start_threads(size_t count);
   void work(const std::stop_token& stop);
+  const std::byte* read(hypervisor::Run run, std::span<std::byte> copy);
   void hash(const Word& word);
 
   const hypervisor::SharedLayout& layout_;

@@ -26,7 +26,6 @@ class Splitter {
   // In frames, for the destination.
   ByteQueue& stream() { return stream_; }
   const ByteQueue& stream() const { return stream_; }
-  void add_empty_frame() { stream_.add_frames(kind_, {}); }
   void begin_stop_copy() { kind_ = FrameKind::kStreamAfterPages; }
 
  private:

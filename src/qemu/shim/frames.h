@@ -24,6 +24,8 @@ enum class FrameKind : uint32_t {
   kStream = 4,
   // The same, from stop-copy. Devices read the guest's memory as they load, so these wait until all of it is there.
   kStreamAfterPages = 5,
+  // The numbers of huge pages that are mostly in use, in 4 bytes each, so that the destination can allocate them early.
+  kHugePages = 6,
 };
 
 // Little-endian, as is every host that runs real guests.
