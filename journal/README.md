@@ -40,6 +40,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
 - [taking-turns](taking-turns.md): hosts signalled through a bottleneck's queue, before controllers granted reservations
 - [starving-an-easy-vm](starving-an-easy-vm.md): who goes first after a long wait, and what tenants and caps did to small VMs
+- [feeding-slow-devices](feeding-slow-devices.md): keeping every slow device loading from the first moment
 - [leaving-a-destination](leaving-a-destination.md): when a migration starts again on another host
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
 - [placement-by-resources](placement-by-resources.md) and [packing-devices](packing-devices.md): finding room in a full fleet, and making it
@@ -66,6 +67,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [bounds-and-revocation](bounds-and-revocation.md): one walk over the schema, an account for each caller, and closing gRPC's sockets
 - [claims](claims.md): numbered files on shared storage, against a lock and against waiting for hosts
 - [storage-folder](storage-folder.md): who calls a mount that may hang, what a claim costs, and how two hosts check their mounts
+- [old-claims](old-claims.md): what deleting them would take
 - [backends](backends.md): typed settings against opaque ones, the test hook, and the journal
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
 - [against-virsh](against-virsh.md): real guests against their targets and `virsh migrate`, and where a blackout goes
