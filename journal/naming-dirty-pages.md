@@ -38,7 +38,8 @@ All that is said of QEMU here was read in its source, at 10.0.2.
 - **Holes are read, not skipped.** The plan was `SEEK_DATA`. But it takes a page that is not up to date for a hole, and a page looks so while the kernel migrates it, or before Linux 6.4 collapses it.
   Both ends would then agree on zeros. That is from knowledge of the kernel, and was not reproduced. `pread` waits for the page, and allocates nothing.
 - **Devices load only after `Finish`.** A first idea released them as soon as the pages' digest matched. But it can match while an older copy of a page, and then a newer, are still on their way.
-- **Free page reporting changes a page without dirtying it**, so the hash and the copy could differ. The library makes QEMU's hole punching do nothing while it migrates.
+- **Free page reporting changes a page without dirtying it**, so the hash and the copy could differ. At first the library made QEMU's hole punching do nothing while it migrated. But a guest reports
+  a page only once, so one that moved again and again kept 200 MiB of freed memory for good, which a test found. Now the library lets the discard happen, and names the range at the next sync.
 - **Guest memory is a file apart** from the bitmaps and windows. A guest that had taken over its QEMU could otherwise corrupt what the agent indexes by.
 
 ## What shared memory costs

@@ -22,6 +22,8 @@ std::vector<std::byte> changed_frames(std::span<const std::byte> changes) {
   add_text(frames, FrameKind::kMain, "QEVM");
   add_packet(frames, packet_of("pc.ram", {0, 1, 2, 64, kPages - 1}));
   add_packet(frames, packet_of("rom", {3}), std::string(kPageSize, 'r'));
+  const std::array discarded{DiscardedRange{kPageSize, 2 * kPageSize}};
+  frames.add_frames(FrameKind::kDiscarded, std::as_bytes(std::span(discarded)));
   add_sync(frames, "section");
   std::vector<std::byte> bytes(frames.bytes().begin(), frames.bytes().end());
   for (; changes.size() >= 3; changes = changes.subspan(3)) {

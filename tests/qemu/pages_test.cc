@@ -188,6 +188,20 @@ TEST_F(Pages, ThatBecomeZeroAreSentOnlyIfTheDestinationHasOtherBytes) {
   EXPECT_TRUE(digests_agree());
 }
 
+TEST_F(Pages, ThatQemuDiscardsAreSentAgainAsZeros) {
+  write(3, 1);
+  scan_all();
+  send_round();
+  memory->release(0, 8 * kPageSize);
+  const std::array discarded{DiscardedRange{0, 8 * kPageSize}};
+  ByteQueue frames;
+  frames.add_frames(FrameKind::kDiscarded, std::as_bytes(std::span(discarded)));
+  leaving.add(frames.bytes());
+  scan({});
+  EXPECT_THAT(send_round(), ElementsAre(3));
+  EXPECT_TRUE(digests_agree());
+}
+
 TEST_F(Pages, AllArriveThoughTheyAreWrittenBetweenTheirHashingAndTheirSending) {
   std::mt19937 random(1);
   for (uint64_t page = 0; page < kPages; page += 1 + random() % 2) write(page, 1);

@@ -131,7 +131,7 @@ def test_no_page_differs_with_disk_and_network_traffic_broken_links_and_killed_p
         assert "checksum_mismatch" not in logs_of(cluster)
 
 
-def test_pages_that_the_guest_reports_as_free_while_they_wait_to_be_sent_do_not_change(start_cluster, images):
+def test_pages_that_the_guest_reports_as_free_while_they_wait_to_be_sent_fail_no_check(start_cluster, images):
     cluster = start_cluster("--images", images, "--hosts", 2)
     guest = Guest(cluster, "db", memory="256MiB")
     guest.stat()

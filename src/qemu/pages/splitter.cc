@@ -44,6 +44,9 @@ void Splitter::add(std::span<const std::byte> bytes) {
       case FrameKind::kPacket:
         on_packet(frame->payload);
         break;
+      case FrameKind::kDiscarded:
+        on_discarded(frame->payload);
+        break;
       default:
         throw GarbledFrame("a frame is of an unknown kind");
     }
@@ -93,6 +96,17 @@ void Splitter::carry_pages(std::string_view block, std::span<const uint64_t> off
     carried_.add(bytes_of(static_cast<uint8_t>(block.size())));
     carried_.add(std::as_bytes(std::span(block)));
     carried_.add(pages.subspan(page * kPage, kPage));
+  }
+}
+
+void Splitter::on_discarded(std::span<const std::byte> bytes) {
+  require(bytes.size() % sizeof(DiscardedRange) == 0, "a list of discards is incomplete");
+  for (DiscardedRange range{}; !bytes.empty(); bytes = bytes.subspan(sizeof range)) {
+    std::memcpy(&range, bytes.data(), sizeof range);
+    const hypervisor::Run run{range.offset / kPage, range.length / kPage};
+    require((range.offset | range.length) % kPage == 0 && run.count > 0 && run.end() <= guest_pages_,
+            "a discard is not of the guest's pages");
+    on_named_(run);
   }
 }
 

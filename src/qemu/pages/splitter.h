@@ -19,7 +19,7 @@ class Splitter {
   // Throws GarbledFrame.
   void add(std::span<const std::byte> bytes);
   bool is_between_frames() const { return reader_.is_between_frames(); }
-  // How often QEMU has asked for a permit, and how many pages it has named, repeats included.
+  // How often QEMU has asked for a permit, and how many pages it has named, repeats included and discards not.
   uint64_t syncs() const { return syncs_; }
   uint64_t pages_named() const { return pages_named_; }
 
@@ -32,6 +32,7 @@ class Splitter {
   void on_packet(std::span<const std::byte> bytes);
   void name_pages(std::span<const uint64_t> offsets);
   void carry_pages(std::string_view block, std::span<const uint64_t> offsets, std::span<const std::byte> pages);
+  void on_discarded(std::span<const std::byte> bytes);
   void on_sync(std::span<const std::byte> bytes);
 
   const std::string guest_block_;

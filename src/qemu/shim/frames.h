@@ -19,6 +19,8 @@ enum class FrameKind : uint32_t {
   kMainAfterSync = 2,
   // All that one of QEMU's multifd channels wrote at once, except for the pages of the guest's memory.
   kPacket = 3,
+  // Ranges of the guest's memory that QEMU has discarded, so that they now read as zeros.
+  kDiscarded = 7,
 
   // Between hosts: bytes of a migration stream without multifd. No kind begins as that does, with a 'Q'.
   kStream = 4,
@@ -32,6 +34,11 @@ enum class FrameKind : uint32_t {
 struct FrameHeader {
   FrameKind kind;
   uint32_t length;
+};
+
+struct DiscardedRange {
+  uint64_t offset;
+  uint64_t length;
 };
 
 // QEMU's MultiFDPacket_t, since version 9.0. It is big-endian.

@@ -101,6 +101,37 @@ class Outbox {
   bool broken_ = false;
 };
 
+// QEMU discards the pages that a guest reports as free, and does not count that as a write. So they are named here,
+// with the next sync. The last sync follows the guest's stop, and so every discard.
+class Discards {
+ public:
+  // While the list is full the pages are kept. The guest may not rely on what they hold.
+  int add(DiscardedRange range, auto discard) {
+    ::pthread_mutex_lock(&mutex_);
+    const bool has_room = count_ < ranges_.size();
+    if (has_room) ranges_[count_++] = range;
+    const int result = has_room ? discard() : 0;
+    ::pthread_mutex_unlock(&mutex_);
+    return result;
+  }
+
+  // Valid until the next call.
+  std::span<DiscardedRange> take() {
+    ::pthread_mutex_lock(&mutex_);
+    const std::span<DiscardedRange> taken(taken_.begin(), std::copy_n(ranges_.begin(), count_, taken_.begin()));
+    count_ = 0;
+    ::pthread_mutex_unlock(&mutex_);
+    return taken;
+  }
+
+ private:
+  // It is never held while a socket is written, since a discard is made under QEMU's big lock.
+  pthread_mutex_t mutex_ = PTHREAD_MUTEX_INITIALIZER;
+  std::array<DiscardedRange, 8192> ranges_{};
+  std::array<DiscardedRange, 8192> taken_{};
+  size_t count_ = 0;
+};
+
 // These three are set before QEMU has a second thread.
 int offers = -1;
 FileId guest_memory;
@@ -114,6 +145,7 @@ std::atomic<int> permits = -1;
 pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 Outbox outbox;
 bool has_synced = false;
+Discards discards;
 
 __attribute__((constructor)) void introduce() {
   char* rest = std::getenv(kShimVariable);
@@ -146,6 +178,7 @@ bool take_offer() {
   std::memcpy(sockets.data(), CMSG_DATA(rights), sizeof sockets);
   ::pthread_mutex_lock(&mutex);
   outbox.reset();
+  discards.take();
   has_synced = false;
   ::pthread_mutex_unlock(&mutex);
   if (const int old = permits.exchange(sockets[1]); old >= 0) ::close(old);
@@ -172,6 +205,9 @@ bool write_main(int socket, std::span<const iovec> parts) {
   ::pthread_mutex_lock(&mutex);
   const bool waits = has_synced;
   has_synced = false;
+  if (const std::span<DiscardedRange> ranges = waits ? discards.take() : std::span<DiscardedRange>(); !ranges.empty()) {
+    outbox.add(socket, FrameKind::kDiscarded, std::array{iovec{ranges.data(), ranges.size_bytes()}});
+  }
   outbox.add(socket, waits ? FrameKind::kMainAfterSync : FrameKind::kMain, parts);
   const bool sent = outbox.flush(socket);
   ::pthread_mutex_unlock(&mutex);
@@ -217,11 +253,11 @@ EXPORTED ssize_t sendmsg(int socket, const msghdr* message, int flags) {
   return static_cast<ssize_t>(Outbox::size_of(parts));
 }
 
-// QEMU discards the pages that a guest reports as free, and does not count that as a write. A page would then change
-// without being named. The guest may not rely on what such a page holds, so during a migration it is kept.
 EXPORTED int fallocate64(int fd, int mode, off64_t offset, off64_t length) {
   const auto next = hidden<::fallocate64>("fallocate64");
-  return is_migrating() && id_of(fd) == guest_memory ? 0 : with_quota_as_full_disk(next(fd, mode, offset, length));
+  const auto carry_out = [&] { return with_quota_as_full_disk(next(fd, mode, offset, length)); };
+  if (!is_migrating() || id_of(fd) != guest_memory) return carry_out();
+  return discards.add({static_cast<uint64_t>(offset), static_cast<uint64_t>(length)}, carry_out);
 }
 
 EXPORTED int fallocate(int fd, int mode, off_t offset, off_t length) {
