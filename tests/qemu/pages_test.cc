@@ -165,6 +165,18 @@ TEST_F(Pages, ThatWereNeverTouchedOrAreZeroAreNeitherSentNorAllocated) {
   EXPECT_LE(theirs.memory().allocated(), hypervisor::MemoryFile::kHugePage * 3);
 }
 
+TEST_F(Pages, AreAllocatedAheadOnlyWhereTheGuestUsesThem) {
+  for (uint64_t page = 1024; page < 1536; ++page) write(page, 1);
+  write(4096, 1);
+  scan_all();
+  leaving.tell_huge_pages();
+  const std::array<uint32_t, 1> beyond{kPages};
+  leaving.stream().add_frames(FrameKind::kHugePages, std::as_bytes(std::span(beyond)));
+  arriving.add(leaving.stream().bytes());
+  while (theirs.memory().resident_pages(1024 * kPageSize, 512 * kPageSize) < 512) std::this_thread::yield();
+  EXPECT_LE(theirs.memory().allocated(), hypervisor::MemoryFile::kHugePage * 2);
+}
+
 TEST_F(Pages, ThatBecomeZeroAreSentOnlyIfTheDestinationHasOtherBytes) {
   write(3, 1);
   scan_all();
@@ -172,6 +184,20 @@ TEST_F(Pages, ThatBecomeZeroAreSentOnlyIfTheDestinationHasOtherBytes) {
   write(3, 0);
   write(4, 0);
   scan({3, 4});
+  EXPECT_THAT(send_round(), ElementsAre(3));
+  EXPECT_TRUE(digests_agree());
+}
+
+TEST_F(Pages, ThatQemuDiscardsAreSentAgainAsZeros) {
+  write(3, 1);
+  scan_all();
+  send_round();
+  memory->release(0, 8 * kPageSize);
+  const std::array discarded{DiscardedRange{0, 8 * kPageSize}};
+  ByteQueue frames;
+  frames.add_frames(FrameKind::kDiscarded, std::as_bytes(std::span(discarded)));
+  leaving.add(frames.bytes());
+  scan({});
   EXPECT_THAT(send_round(), ElementsAre(3));
   EXPECT_TRUE(digests_agree());
 }
