@@ -42,8 +42,9 @@ exec "$libraries/ld-linux-x86-64.so.2" --library-path "$libraries" "$usr/bin/qem
 """
 
 INSTALL = "apt-get install -qq -y --no-install-recommends"
+# Without virtio_net, Debian 13's waits three minutes for the NIC that the kernel's command line names.
 SMALL_INITRD = """echo MODULES=list >/etc/initramfs-tools/conf.d/lab
-printf '%s\\n' virtio_pci virtio_blk ext4 crc32c_generic >>/etc/initramfs-tools/modules"""
+printf '%s\\n' virtio_pci virtio_blk virtio_net ext4 crc32c_generic >>/etc/initramfs-tools/modules"""
 # It is only built here. The emulated machine loads it as it boots.
 BUILD_ACCELERATOR = f"""{INSTALL} -t trixie-backports linux-headers-amd64; {INSTALL} make gcc
 kernel=$(ls /usr/lib/modules)
