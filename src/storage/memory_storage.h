@@ -18,8 +18,8 @@ class MemoryStorage : public Storage {
   void extend(std::string path, uint64_t size, Done done) override;
   void read(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
-  void write_draft(std::string draft, std::string content, Done done) override;
-  void publish(std::string draft, std::string path, Done done) override;
+  void write_draft(std::string draft, std::string content, uint64_t known, Done done) override;
+  void publish(std::string draft, std::string path, bool in_pause, Done done) override;
   void discard(std::string draft) override;
   void rehearse(std::string folder, std::function<void(Rehearsed)> done) override;
   // It has no locks, but takes a file IMAGE.lock for one.
@@ -35,7 +35,10 @@ class MemoryStorage : public Storage {
   // Takes effect when it is called. It needs only the files, and so may outlive this object.
   using Operation = std::function<Result()>;
 
-  virtual void schedule(Operation operation, Done done) = 0;
+  static constexpr int kRequestsToRead = 4;
+
+  // `requests`: how many FolderStorage makes of a server for that call, if nothing is cached and a search ends at once.
+  virtual void schedule(int requests, Operation operation, Done done) = 0;
 
  private:
   Files& files_;

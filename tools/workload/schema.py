@@ -66,12 +66,23 @@ class Network:
 
 
 @table
+class Storage:
+    delay_ms: float = key(0, most=60_000)
+    requests_s: int = key(0, most=1e9)
+
+    @property
+    def is_slow(self):
+        return bool(self.delay_ms or self.requests_s)
+
+
+@table
 class HostGroup:
     group: str = key(pattern=NAME)
     count: int = key(1, least=1)
     racks: int = key(1, least=1)
     link_mbit: float = 0
     vm_slots: int = 64
+    cores: int = 0
     memory_gib: float = 0
     device_slots: int = 0
     protocol: str = key("reusable", one_of=("reusable", "legacy"))
@@ -131,6 +142,7 @@ class VmGroup:
     memory_mib: float = key(64, above=0)
     size_spread: float = key(1.0, least=1)
     zero_fraction: float = key(0.0, most=1)
+    text_fraction: float = key(0.0, most=1)
     dirty_mib_s: float = 0.0
     hot_fraction: float = key(0.1, most=1)
     page_skew: float = 0.0
@@ -243,6 +255,7 @@ class Workload:
     api_clients: int = 0
     api_hedge_ms: float = 25
     network: Network = Network()
+    storage: Storage = Storage()
     hosts: tuple[HostGroup, ...] = key()
     vms: tuple[VmGroup, ...] = ()
     actions: tuple[Action, ...] = ()

@@ -13,6 +13,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/cpu/cores.h"
 #include "base/system_error.h"
 #include "base/units.h"
 #include "hypervisor/ipc/channel.h"
@@ -101,10 +102,12 @@ Process::Process(CommandLine command) : names_(command.names) {
   const rlimit pinning = limit_on_pinning(command.pinned_bytes);
   auto [handover, their_handover] = hypervisor::socket_pair();
   const pid_t parent = ::getpid();
+  const cpu_set_t cores = guests_cores();
   pid_ = ::fork();
   if (pid_ < 0) throw_system_error("cannot start QEMU");
   if (pid_ == 0) {
     if (::setrlimit(RLIMIT_MEMLOCK, &pinning) != 0) ::_exit(1);
+    ::sched_setaffinity(0, sizeof cores, &cores);
     become_qemu(parent, program.c_str(), argv, command.descriptors, their_errors.get(), their_handover.get(),
                 confinement);
   }

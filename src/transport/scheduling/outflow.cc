@@ -3,6 +3,7 @@
 // was lost with its link counts as in flight until it has been sent again and has landed.
 #include "transport/scheduling/outflow.h"
 
+#include "hypervisor/peer_messages.h"
 #include "hypervisor/shape.h"
 
 namespace baton::transport {
@@ -50,7 +51,7 @@ void Outflow::on_status(const vm::DeviceStatus& status) {
 
   // Estimates can be too high. A device that had room and gave nothing is not asked again until it says more.
   if (!grew && !status.regrew()) stream.initial_pending = false;
-  if (std::exchange(stream.reading, std::nullopt) != Scope::kEverything) return;
+  if (std::exchange(stream.reading, std::nullopt) != Scope::kDevices) return;
   if (!stream.round_end) stream.round_end = stream.read + stream.unread.count();
   if (grew && !stream.unread.none() && stream.read < *stream.round_end) return;
   stream.in_round = false;
@@ -62,6 +63,7 @@ void Outflow::on_loading(const peer::Loading& loading) {
     if (device.device() >= streams_.size()) continue;
     Stream& stream = streams_[device.device()];
     stream.taken = std::clamp(device.taken(), stream.taken, stream.sent);
+    stream.loaded = std::max(stream.loaded, device.loaded());
   }
   refresh();
 }
@@ -76,6 +78,7 @@ bool Outflow::on_resumed(const peer::Resumed& resumed) {
 
 void Outflow::count_as_landed(const peer::Chunk& chunk) {
   arrived_ += Bytes{chunk.bytes()};
+  saved_ += Bytes{chunk.bytes() - wire_bytes(chunk)};
   in_flight_ -= Bytes{chunk.bytes()};
   if (chunk.has_device()) {
     streams_[chunk.device()].landed += chunk.bytes();
@@ -130,33 +133,46 @@ void Outflow::refresh() {
   longest_stream_left_ = {};
   for (const Stream& stream : streams_)
     longest_stream_left_ = std::max(longest_stream_left_, stream.unread + Bytes{stream.read - stream.sent});
-  for (const Scope scope : {Scope::kScouts, Scope::kInitial, Scope::kEverything}) {
+  for (const Scope scope : {Scope::kScouts, Scope::kInitial, Scope::kDevices}) {
     const auto busy = [&](const Stream& stream) {
       return sendable(stream, for_devices(scope)) > 0 || wants_read(stream, for_devices(scope)) ||
              (stream.reading && *stream.reading <= scope && !read_is_overdue_);
     };
-    const bool memory = scope == Scope::kEverything && !memory_.round_left().none();
-    const bool devices = std::ranges::any_of(streams_, busy);
-    if (scope == Scope::kEverything) device_work_ = demand_.round > 0 && devices;
-    work_[static_cast<size_t>(scope)] = demand_.round > 0 && (unconfirmed_.has_lost() || memory || devices);
+    const bool ahead = !ahead_.empty() && ahead_.holds(within(scope));
+    work_[static_cast<size_t>(scope)] =
+        demand_.round > 0 && (unconfirmed_.has_lost() || ahead || std::ranges::any_of(streams_, busy));
   }
+  work_[static_cast<size_t>(Scope::kEverything)] =
+      has_work(Scope::kDevices) || (demand_.round > 0 && !memory_left().none());
 }
 
 bool Outflow::wants_read(const Stream& stream, Scope scope) const {
   const Bytes room = Bytes{stream.taken} + stream.window - Bytes{stream.read};
   if (stream.reading || room.none()) return false;
-  if (scope == Scope::kEverything && demand_.to_the_end) return !stream.ended;
+  if (scope == Scope::kDevices && demand_.to_the_end) return !stream.ended;
   // Few large reads cost less than many small ones.
   if (room < stream.window / 2) return false;
   if (stream.initial_pending && (scope != Scope::kScouts || (stream.scout && !stream.first_batch_end))) return true;
-  return scope == Scope::kEverything && stream.in_round;
+  return scope == Scope::kDevices && stream.in_round;
+}
+
+uint64_t Outflow::sendable_end(const Stream& stream, Scope scope) const {
+  // Initial state cannot be read while older state fills the window, so that is just as urgent.
+  uint64_t end = scope == Scope::kDevices || stream.initial_pending ? stream.read : stream.initial_end;
+  if (scope == Scope::kScouts) end = stream.scout ? stream.first_batch_end.value_or(end) : 0;
+  return end;
 }
 
 uint64_t Outflow::sendable(const Stream& stream, Scope scope) const {
-  // Initial state cannot be read while older state fills the window, so that is just as urgent.
-  uint64_t end = scope == Scope::kEverything || stream.initial_pending ? stream.read : stream.initial_end;
-  if (scope == Scope::kScouts) end = stream.scout ? stream.first_batch_end.value_or(end) : 0;
+  const uint64_t end = sendable_end(stream, scope);
   return end - std::min(end, stream.sent);
+}
+
+CompressionQueue::Filter Outflow::within(Scope scope) const {
+  return [this, scope](const peer::Chunk& chunk) {
+    if (!chunk.has_device()) return scope == Scope::kEverything;
+    return chunk.offset() < sendable_end(streams_[chunk.device()], for_devices(scope));
+  };
 }
 
 void Outflow::watch_reads(Time now, Duration patience) {
@@ -171,7 +187,7 @@ bool Outflow::plan_read(Scope scope, vm::Read& read) {
   for (uint32_t number = 0; number < streams_.size(); ++number) {
     Stream& stream = streams_[number];
     if (!wants_read(stream, scope)) continue;
-    const bool bulk = scope == Scope::kEverything && (stream.in_round || demand_.to_the_end);
+    const bool bulk = scope == Scope::kDevices && (stream.in_round || demand_.to_the_end);
     stream.reading = bulk ? scope : std::min(scope, Scope::kInitial);
     ++reads_out_;
     vm::Read::Device& device = *read.add_devices();
@@ -184,14 +200,36 @@ bool Outflow::plan_read(Scope scope, vm::Read& read) {
   return true;
 }
 
-// Devices go in turn, and before what memory is left: theirs is the longer way, and the last of memory is the hottest.
-bool Outflow::next_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
-  if (unconfirmed_.has_lost()) {
-    chunk = unconfirmed_.take_lost();
-    sent_ += Bytes{chunk.bytes()};
-    refresh();
-    return true;
+void Outflow::compress_ahead(Time now, const VmName& vm, Scope scope, Bytes most, Compressor& compressor) {
+  if (!may_compress_ || round_ != 1 || demand_.to_the_end) return;
+  while (ahead_.wants_more(within(scope), compressor.depth())) {
+    peer::Chunk chunk;
+    if (!take_chunk(scope, std::min(most, kLargestCompressedChunk), chunk)) return;
+    const bool first_copy = !chunk.has_device() || chunk.offset() < streams_[chunk.device()].first_copy_end;
+    ahead_.push(now, vm, std::move(chunk), first_copy ? &compressor : nullptr);
   }
+}
+
+std::optional<CompressionQueue::Ready> Outflow::next_chunk(Scope scope, Bytes most, Time wait_if_after) {
+  std::optional<CompressionQueue::Ready> next;
+  if (unconfirmed_.has_lost()) {
+    next = CompressionQueue::Ready{.chunk = unconfirmed_.take_lost()};
+  } else {
+    if (ahead_.holds(within(scope))) {
+      next = ahead_.pop(within(scope), wait_if_after);
+    } else if (peer::Chunk chunk; take_chunk(scope, most, chunk)) {
+      next = CompressionQueue::Ready{.chunk = std::move(chunk)};
+    }
+    if (next) in_flight_ += Bytes{next->chunk.bytes()};
+  }
+  if (!next) return std::nullopt;
+  sent_ += Bytes{next->chunk.bytes()};
+  refresh();
+  return next;
+}
+
+// Devices go in turn, and before what memory is left: theirs is the longer way, and the last of memory is the hottest.
+bool Outflow::take_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
   for (size_t tried = 0; tried < streams_.size() && !chunk.has_device(); ++tried) {
     next_stream_ = (next_stream_ + 1) % streams_.size();
     Stream& stream = streams_[next_stream_];
@@ -211,29 +249,28 @@ bool Outflow::next_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
       ++memory_in_flight_;
     }
   }
-  sent_ += Bytes{chunk.bytes()};
-  in_flight_ += Bytes{chunk.bytes()};
-  begun_ |= scope == Scope::kEverything;
-  refresh();
+  begun_ |= scope >= Scope::kDevices;
+  // The log has put off all that was left of the round.
+  if (chunk.bytes() == 0) refresh();
   return chunk.bytes() > 0;
 }
 
 Bytes Outflow::round_left() const {
-  return memory_.round_left() + unread_;
+  return memory_.round_left() + unread_ + ahead_.bytes();
 }
 
 bool Outflow::round_sent() const {
   const auto done = [&](const Stream& stream) {
     return demand_.to_the_end ? stream.ended && stream.sent == stream.read : stream.round_sent();
   };
-  return round_ > 0 && memory_.round_left().none() && std::ranges::all_of(streams_, done);
+  return round_ > 0 && memory_.round_left().none() && ahead_.empty() && std::ranges::all_of(streams_, done);
 }
 
 bool Outflow::first_copy_sent() const {
   const auto done = [](const Stream& stream) {
     return stream.round_sent() || stream.sent >= stream.first_copy_end.value_or(UINT64_MAX);
   };
-  return round_ > 1 || (round_ == 1 && memory_.round_left().none() && std::ranges::all_of(streams_, done));
+  return round_ > 1 || (round_ == 1 && memory_left().none() && std::ranges::all_of(streams_, done));
 }
 
 void Outflow::sample_writes(Time now, Duration every) {
@@ -256,12 +293,35 @@ void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
     dirtied_ = memory_.dirtied();
     dirtied_at_ = now;
   }
-  flow.memory_left = memory_.round_left() + dirtied_;
+  flow.memory_left = memory_left() + dirtied_;
   sample_writes(now, 2 * tick);
   flow.writes = writes_;
   flow.sent = sent_;
   flow.arrived = arrived_;
+  flow.saved = saved_;
   flow.memory_chunks = memory_chunks_;
+}
+
+// A load of initial state may take any time, and says nothing of the device's rate.
+void Outflow::report_loads(Time now, cluster::HostHeartbeat::VmReport& report) {
+  constexpr Bytes kWorthTiming = 1_MiB;
+  const std::optional<Time> since = std::exchange(loads_reported_at_, now);
+  for (uint32_t number = 0; number < streams_.size(); ++number) {
+    Stream& stream = streams_[number];
+    const Bytes taken{stream.taken - std::exchange(stream.taken_at_report, stream.taken)};
+    const bool backed_up = Bytes{stream.landed} - Bytes{stream.taken} >= stream.window / 4 &&
+                           stream.loaded >= stream.initial_end && !stream.initial_pending;
+    const auto before =
+        std::exchange(stream.backed_up_at_report, backed_up ? std::optional{stream.initial_end} : std::nullopt);
+    const Bytes left = stream.unread + Bytes{stream.read - stream.taken};
+    if (!since || taken.none() || left < kWorthTiming) continue;
+    cluster::HostHeartbeat::DeviceLoad& load = *report.add_device_loads();
+    load.set_device(number);
+    load.set_bytes_per_s(Rate::of(taken, now - *since).in(1s).count());
+    load.set_bytes_taken(stream.taken);
+    load.set_bytes_left(left.count());
+    load.set_backed_up(backed_up && before == stream.initial_end);
+  }
 }
 
 }  // namespace baton::transport

@@ -5,8 +5,10 @@
 #include <optional>
 #include <vector>
 
+#include "baton/cluster.pb.h"
 #include "hypervisor/hypervisor.h"
 #include "migration/flow.h"
+#include "transport/compression/compression_queue.h"
 #include "transport/scheduling/losing_ground.h"
 #include "transport/scheduling/unconfirmed_chunks.h"
 
@@ -20,6 +22,8 @@ class Outflow {
     // one shows how long the group takes to load, and so how late the others' can be sent.
     kScouts,
     kInitial,
+    // All that its devices have, and no memory.
+    kDevices,
     kEverything,
   };
 
@@ -40,19 +44,22 @@ class Outflow {
 
   // Whether it has bytes to send, or could read some. A device that has no room at the destination has neither.
   bool has_work(Scope scope) const { return work_[static_cast<size_t>(scope)]; }
-  // The same, leaving memory out.
-  bool has_device_work() const { return device_work_; }
   // A read that has been out for `patience` stops counting as work, so that the link goes to other attempts.
   void watch_reads(Time now, Duration patience);
   // Asks devices for whatever fits their windows. False if there is nothing to ask.
   bool plan_read(Scope scope, vm::Read& read);
-  // False if nothing is ready.
-  bool next_chunk(Scope scope, Bytes most, peer::Chunk& chunk);
+  // Until this is called, `compress_ahead` does nothing.
+  void allow_compression() { may_compress_ = true; }
+  // Takes chunks of the first copy before their turn, to be compressed. The size of a later copy would show
+  // how well the guest's newest writes compress, and an onlooker may have caused them.
+  void compress_ahead(Time now, const VmName& vm, Scope scope, Bytes most, Compressor& compressor);
+  // Nothing if none is ready. A chunk that was taken ahead after `wait_if_after` is not, until it has been compressed.
+  std::optional<CompressionQueue::Ready> next_chunk(Scope scope, Bytes most, Time wait_if_after = kNever);
 
   const migration::Demand& demand() const { return demand_; }
   // Until this is called, only the scouts of its devices are sent, whatever the scope.
   void release_devices();
-  Bytes memory_left() const { return memory_.round_left(); }
+  Bytes memory_left() const { return memory_.round_left() + ahead_.memory_bytes(); }
   // Whether any of its bulk state has gone, and roughly how much of the round has not.
   bool begun() const { return begun_; }
   Bytes round_left() const;
@@ -67,6 +74,8 @@ class Outflow {
   bool gains_nothing() const { return gains_nothing_; }
   // Fills in the fields that are about the attempt rather than its path.
   void describe(Time now, Duration tick, migration::Flow& flow);
+  // Adds `device_loads`, for the time since the last call.
+  void report_loads(Time now, cluster::HostHeartbeat::VmReport& report);
 
  private:
   // taken <= sent <= read <= taken + window. So a byte stays in the source's ring until the destination is done
@@ -75,6 +84,7 @@ class Outflow {
     Bytes window;
     Bytes first_initial;
     bool scout = false;
+    uint64_t loaded = 0;
     uint64_t taken = 0;
     uint64_t landed = 0;
     uint64_t sent = 0;
@@ -95,28 +105,36 @@ class Outflow {
     bool ended = false;
     // The kind of read that is out, if any.
     std::optional<Scope> reading;
+    // At the last report_loads. The second is `initial_end`, if bulk state was then waiting for the device.
+    uint64_t taken_at_report = 0;
+    std::optional<uint64_t> backed_up_at_report;
 
     bool round_sent() const { return !in_round && sent >= round_end; }
   };
 
   void on_status(const vm::DeviceStatus& status);
   void count_as_landed(const peer::Chunk& chunk);
-  Scope for_devices(Scope scope) const { return devices_held_ ? Scope::kScouts : scope; }
+  Scope for_devices(Scope scope) const { return devices_held_ ? Scope::kScouts : std::min(scope, Scope::kDevices); }
   void refresh();
   void watch_for_flood();
   bool wants_read(const Stream& stream, Scope scope) const;
+  uint64_t sendable_end(const Stream& stream, Scope scope) const;
   uint64_t sendable(const Stream& stream, Scope scope) const;
+  CompressionQueue::Filter within(Scope scope) const;
+  bool take_chunk(Scope scope, Bytes most, peer::Chunk& chunk);
   bool round_sent() const;
   bool first_copy_sent() const;
   void sample_writes(Time now, Duration every);
 
   hypervisor::DirtyLog& memory_;
   std::vector<Stream> streams_;
+  // These count as sent for their streams, and as in flight for the next round of memory.
+  CompressionQueue ahead_;
+  bool may_compress_ = false;
   UnconfirmedChunks unconfirmed_;
   migration::Demand demand_;
   uint64_t round_ = 0;
-  std::array<bool, 3> work_{};
-  bool device_work_ = false;
+  std::array<bool, 4> work_{};
   bool devices_held_ = true;
   bool begun_ = false;
   uint32_t reads_out_ = 0;
@@ -130,6 +148,7 @@ class Outflow {
   Bytes longest_stream_left_;
   Bytes sent_;
   Bytes arrived_;
+  Bytes saved_;
   Bytes in_flight_;
   Bytes initial_sent_;
   // What that was when it last had no initial state to send.
@@ -145,6 +164,7 @@ class Outflow {
   Time dirtied_at_{};
   migration::Flow::Writes writes_;
   std::optional<Time> sampled_at_;
+  std::optional<Time> loads_reported_at_;
 };
 
 }  // namespace baton::transport

@@ -74,6 +74,7 @@ def command_line(vm: Vm, plan: Plan) -> str:
     settings = {
         "address": f"{addresses(plan)[vm.name]}/{_NETWORK.prefixlen}",
         "fill": fill_mib,
+        "text": round(group.text_fraction * 1e6),
         "hot": min(fill_mib, max(1, round(memory_mib * group.hot_fraction))),
         "dirty": vm.scaled(group.dirty_mib_s) >> 10,
         "devices": vm.device_count if steady else 0,
