@@ -19,3 +19,7 @@ devices, and restarts elsewhere. It does not move yet. No physical device has be
 **For moving them.** A host reports each model's `STOP_COPY`, `PRE_COPY` and `P2P` flags, `PRECOPY_INFOv2`, DMA logging, hardware and tag. Placement already requires the same
 hardware and tag for a live move, and a device's slot follows from the spec. What is left is to lift the blocker by those flags, and to start QEMU with `enable-migration=on`.
 It is off until then, so that QEMU itself refuses a move that no ledger would guard. A guest that started with it off will need one restart.
+
+**In the lab**, at a load of about 70, `accelerators` passed at its first run, in 333 s: guests with 9 and 2 devices under QEMU 10, through a killed agent and a power cut,
+and then on two other hosts, one with QEMU 11.1. Getting there found two faults elsewhere. A missing `#include` had broken the build on Debian 13, which no test of CI's makes.
+And Debian 13's initramfs waited 180 s at each boot for a NIC whose driver it lacked; a busy machine was the first, wrong, suspect.
