@@ -29,6 +29,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [baseline](baseline.md): the commit that later ones are measured against
 - [leaving-congestion-to-the-kernel](leaving-congestion-to-the-kernel.md): the present transport, one window of rate times round trip, against four others
 - [where-a-full-drain-loses-time](where-a-full-drain-loses-time.md): the start, the middle and the end of `drain-2000`, and what did not speed it up
+- [keeping-sources-apart](keeping-sources-apart.md): why a source fills one destination after another
+- [the-tail-of-a-drain](the-tail-of-a-drain.md): slow devices' state before memory, a path that stayed slow for good, and long paths that lose packets
 - [repeated-chunks](repeated-chunks.md): which copy of a stalled chunk counts
 - [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue, against paced rates
 - [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic
@@ -44,6 +46,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [avoiding-hosts](avoiding-hosts.md): what one VM learns of a host serves the others
 - [one-condition](one-condition.md): one answer to whether a VM is down, one list of what keeps it from moving, and whose fault a failed start is
 - [rollouts](rollouts.md): maintaining a fleet with a record for each host, and leases for workers
+- [last-resorts](last-resorts.md): a long pause or a restart for a VM that cannot move live, as migrations of their own
 - [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
 - [time-left](time-left.md): what a drain's forecast rests on, and how far off it was
 - [predicting-the-pause](predicting-the-pause.md): declared times, measured load rates, and how far off the result is
@@ -68,6 +71,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [against-virsh](against-virsh.md): real guests against their targets and `virsh migrate`, and where a blackout goes
 - [comparing-memory-under-kvm](comparing-memory-under-kvm.md): hashing before KVM writes to an arriving guest, and naming the pages that differ
 - [syncing-disks](syncing-disks.md): making QEMU's syncs for it, so that a flush ahead hides no error and freezes no guest; the cache mode after a move
+- [naming-dirty-pages](naming-dirty-pages.md): a real guest's memory from shared memory, against carrying QEMU's multifd channels
 - [qemu-process](qemu-process.md): real guests: carrying QEMU's stream, undoing a pause, keeping a disk whole, and what is left to do
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
@@ -112,6 +116,9 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [a-busy-controller](a-busy-controller.md): walks, a mirror that fell behind, one hot key, and what an overloaded controller does
 - [standby-streams](standby-streams.md): a takeover with no handshakes, hedged reads, and a controller's start
 - [a-fleet-at-its-peak](a-fleet-at-its-peak.md): who hears hosts' traffic, who is let in first, and what breaks next; [sizing-runs](sizing-runs.md) has the earlier runs
+- [vms-that-are-down](vms-that-are-down.md): work that follows what has changed, and restarts beside a drain
+- [recent-reads](recent-reads.md): reads that skip the store, and what their token must name
+- [a-whole-zone](a-whole-zone.md): 100,000 hosts on 25 machines, what broke, and listing the store in slices
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
 - [many-machines](many-machines.md): runs on 52, and what a real network does to short queues
 - [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)

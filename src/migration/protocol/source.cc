@@ -178,6 +178,7 @@ void Source::on_accept(const peer::Accept& accept, Actions& actions) {
   vm::BeginPrecopy& begin = *actions.to_vm(attempt_).mutable_begin_precopy();
   begin.set_migration(migration_);
   begin.set_destination(destination_.value);
+  begin.set_takes_guest_pages(accept.takes_guest_pages());
   begin.set_protocol(readiness_->dialect() == Dialect::kLegacy ? "legacy" : "reusable");
 }
 
@@ -349,6 +350,8 @@ void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions
   shortest_deadline_ = std::min(shortest_deadline_, limits_.deadline);
   if (stage_ >= Stage::kPausing) limits_.pause_budget = budget_in_hand;
   limits_.wary = undone_earlier_ > 0;
+  // A host that knows only the one-time acknowledgment cannot tell which regrowths an answer covers.
+  limits_.long_pause = attempt.long_pause() && host_.spec.protocol() != v1::PROTOCOL_LEGACY;
   lost_by_record_ = from_us(attempt.earlier().guest_lost_us());
   limits_.lost_earlier = std::max(lost_by_record_, lost_by_process_);
   if (limits_.max_throttle_percent > 0 &&

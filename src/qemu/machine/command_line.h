@@ -19,12 +19,19 @@ struct Attachments {
   int device_port = -1;
   // One for each of the spec's NICs.
   std::vector<int> taps;
-  // Only with compare_memory.
   int memory = -1;
   std::span<const ImageFile> images;
   std::span<const Disks::Disk> disks;
   const vfio::Assignment* vfio = nullptr;
 };
+
+// A guest with VFIO devices never moves while it runs. They pin its memory at once, and as private memory that comes in
+// huge pages.
+inline bool shares_memory(const v1::QemuSettings& settings) {
+  return settings.vfio().empty();
+}
+// QEMU's name for the guest's memory. A stream from 0.3.0 loads only into a block of the name that it had there.
+const char* memory_block_of(const v1::QemuSettings& settings);
 
 // The spec must have passed problem_with().
 CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments,
