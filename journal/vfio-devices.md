@@ -21,5 +21,5 @@ hardware and tag for a live move, and a device's slot follows from the spec. Wha
 It is off until then, so that QEMU itself refuses a move that no ledger would guard. A guest that started with it off will need one restart.
 
 **In the lab**, at a load of about 70, `accelerators` passed at its first run, in 333 s: guests with 9 and 2 devices under QEMU 10, through a killed agent and a power cut,
-and then on two other hosts, one with QEMU 11.1. Getting there found two faults elsewhere. A missing `#include` had broken the build on Debian 13, which no test of CI's makes.
+and then on two other hosts, one with QEMU 11.1. So did `pci-card`, on Linux 6.1: a group of two functions behind an emulated IOMMU, with all 128 MiB pinned. Getting there found two faults elsewhere. A missing `#include` had broken the build on Debian 13, which no test of CI's makes.
 And Debian 13's initramfs waited 180 s at each boot for a NIC whose driver it lacked; a busy machine was the first, wrong, suspect.

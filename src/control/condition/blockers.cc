@@ -51,7 +51,8 @@ class BlockerList {
       list_.push_back(
           {Blocker::kRefuses,
            failure_of(v1::REASON_VM_BLOCKED, "it has VFIO devices, which Baton cannot yet move while they run",
-                      "stop it with `baton vm stop " + vm_.name + "`, move it, and start it again")});
+                      "stop it and move it then, or let drains restart it: `baton vm set " + vm_.name +
+                          " --when-stuck restart`")});
     }
     if (const auto* obstacle = reports_.claim_obstacle(vm_))
       add(Blocker::kDooms, v1::REASON_PEER_LOST, obstacle->why());

@@ -136,6 +136,28 @@ TEST_F(VfioTest, AStoppedGuestKeepsItsDevicesAndMovesToAHostThatHasEnough) {
   EXPECT_EQ(record("vm").owner(), "z");
 }
 
+TEST_F(VfioTest, ADrainRestartsAGuestWhoseOwnerAllowsItAndKeepsDevicesForItMeanwhile) {
+  add_qemu_host("a", "name: 'gpu' count: 2 tag: 'one'");
+  add_qemu_host("old", "");
+  add_qemu_host("z", "name: 'gpu' count: 2 tag: 'another'");
+  ASSERT_EQ(create("vm", gpus(2), "a"), "");
+  host("a").change("vm", cluster::Change::STARTED);
+  wait(100ms);
+  const std::string policy = "fields: 'when_stuck' policy { when_stuck: RESTART }";
+  ASSERT_TRUE(call(&Api::set_vm_policy, named("vm") + policy + etag_of_vm("vm")).ok());
+  EXPECT_EQ(call(&Api::start_drain, "selector { hosts: 'a' } dry_run: true")->vms_blocked(), 0);
+  const std::string name = start_drain("selector { hosts: 'a' }");
+  wait(3s);
+  EXPECT_EQ(record("vm").restart_host(), "z");
+  EXPECT_THAT(create("rival", gpus(1), "z"), HasSubstr("too few free devices"));
+  host("a").change("vm", cluster::Change::POWERED_OFF);
+  wait(1s);
+  host("z").change("vm", cluster::Change::STARTED);
+  wait(1s);
+  EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
+  EXPECT_EQ(used_on("z"), 2);
+}
+
 TEST_F(VfioTest, ARunningGuestsStateFitsOnlyTheSameHardwareAndTag) {
   add_qemu_host("a", "name: 'gpu' count: 1 hardware: '15b3:101e' tag: 'one'");
   add_qemu_host("same", "name: 'gpu' count: 1 hardware: '15b3:101e' tag: 'one'");
