@@ -141,8 +141,10 @@ void Outflow::refresh() {
       stream.round_end.reset();
     }
   }
-  // A real guest's last pages are named only once stop-copy has begun.
-  if (demand_.to_the_end && memory_in_flight_ == 0 && memory_.round_left().none() && !memory_.dirtied().none())
+  // A real guest's last pages are named only once stop-copy has begun, and need not wait for its stream to end. After
+  // that only the source may begin a round, since it may have sent `Finish`.
+  const bool is_saving = demand_.to_the_end && !std::ranges::all_of(streams_, &Stream::ended);
+  if (is_saving && memory_in_flight_ == 0 && memory_.round_left().none() && !memory_.dirtied().none())
     memory_.begin_round();
   longest_stream_left_ = {};
   for (const Stream& stream : streams_)
