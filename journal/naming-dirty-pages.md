@@ -41,6 +41,24 @@ All that is said of QEMU here was read in its source, at 10.0.2.
 - **Free page reporting changes a page without dirtying it**, so the hash and the copy could differ. At first the library made QEMU's hole punching do nothing while it migrated. But a guest reports
   a page only once, so one that moved again and again kept 200 MiB of freed memory for good, which a test found. Now the library lets the discard happen, and names the range at the next sync.
 - **Guest memory is a file apart** from the bitmaps and windows. A guest that had taken over its QEMU could otherwise corrupt what the agent indexes by.
+- **The last pages join the pause's round as soon as they are named**, so that they do not wait for QEMU's stream to end. At first that held until the attempt ended. The simulator then found a guest that
+  its watchdog had resumed, whose pages were sent after `Finish`. It now holds only while a stream is open.
+
+## What it gained
+
+One guest of 3 GiB at 100 Gbit/s, with the whole workload on 4 cores of a busy machine, and Debian 12's OpenSSL. One run each, so differences of a tenth mean little.
+
+| | CPU s a GiB | Samples in the agents' channels | In both `baton-qemu` | Of those, copying pages to hash them |
+| --- | --- | --- | --- | --- |
+| Every page read with `pread`, and allocated as it lands | 3.87 | 2,729 | 700 | 404 |
+| Resident runs hashed in place; huge pages allocated ahead, from the source's list | 3.22 | 2,168 | 790, a third of them allocating | 115 |
+
+QEMU's naming was under 2% of the samples. Most of the rest is the path that simulated VMs share: encryption, its copies, and the kernel's network.
+
+## Tests
+
+With `BATON_REAL_MIGRATIONS`, and every page compared in each pause, no page differed in 1,000 moves of four guests that write memory and use their disks, with 233 undone pauses. Nor did any in 300 moves
+of a guest that also had network traffic, with 96 undone pauses, 15 broken links, 15 killed QEMUs and 15 killed agents. All were under emulation, and before the library named discards.
 
 ## What shared memory costs
 
