@@ -155,6 +155,23 @@ TEST_F(LastResortTest, WithdrawingItCallsOffTheShutdownInTheSameWrite) {
   EXPECT_EQ(drain(name).blockers(0).failure().reason(), v1::REASON_STALLED);
 }
 
+TEST_F(LastResortTest, AGuestThatObeysOnlyAfterALiveMoveIsStartedAgain) {
+  add_guest(kRestart);
+  drain_until_stuck();
+  set(kPause).value();
+  wait(5s);
+  complete("vm");
+  const std::string owner = record("vm").owner();
+  ASSERT_NE(owner, "a");
+
+  report(owner, Change::POWERED_OFF);
+  EXPECT_EQ(record("vm").power(), VmRecord::ON);
+  EXPECT_EQ(record("vm").owner(), owner);
+  EXPECT_EQ(events("VM_CRASHED"), 0);
+  report(owner, Change::POWERED_OFF);
+  EXPECT_EQ(shown().state(), v1::Vm::STOPPED);
+}
+
 TEST_F(LastResortTest, AGuestThatAnOperatorStopsMeanwhileMovesAndStaysStopped) {
   add_guest(kRestart);
   const std::string name = drain_until_stuck();

@@ -89,6 +89,13 @@ void raise_epoch(VmRecord& record, const HostName& owner, RunNumber run) {
   withdraw_restart(record);
 }
 
+// A guest that was asked to shut down may obey on its next host, which may also find on the storage that it had.
+void hand_on(VmRecord& record, const HostName& host, RunNumber run) {
+  const bool was_asked = is_asked_to_shut_down(record) && hypervisor::is_real_guest(record.spec());
+  raise_epoch(record, host, run);
+  if (was_asked) record.set_shutdown_epoch(record.epoch());
+}
+
 void note_running(VmRecord& record, RunNumber run, const Change& change) {
   record.set_running_run(run.value);
   record.set_started_epoch(record.epoch());
@@ -125,7 +132,7 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
       record.clear_arrival_levels();
       if (record.attempt().has_levels()) *record.mutable_arrival_levels() = record.attempt().levels();
       end_attempt(record, with_pause_of(change.ending()));
-      raise_epoch(record, host, run);
+      hand_on(record, host, run);
       note_running(record, run, change);
       return true;
     default:
@@ -401,10 +408,7 @@ bool finish_shutdown(VmRecord& record, const HostName& host, RunNumber run, cons
 bool reassign(VmRecord& record, const HostName& host) {
   if (record.has_attempt() || host.is(record.owner())) return false;
   const bool never_booted = record.epoch() == record.first_epoch();
-  // The new owner may find on the storage that the guest had obeyed.
-  const bool was_asked = is_asked_to_shut_down(record) && hypervisor::is_real_guest(record.spec());
-  raise_epoch(record, host, RunNumber{});
-  if (was_asked) record.set_shutdown_epoch(record.epoch());
+  hand_on(record, host, RunNumber{});
   if (never_booted) record.set_first_epoch(record.epoch());
   return true;
 }
