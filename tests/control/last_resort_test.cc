@@ -261,6 +261,23 @@ TEST_F(LastResortTest, ADryRunSaysWhichVmsWouldNeedOne) {
       1);
 }
 
+TEST_F(LastResortTest, ADryRunOffersNoLongPauseWhoseCopyWouldTakeTooLong) {
+  v1::VmSpec slow = vm_spec(10_MiB);
+  slow.mutable_devices(0)->set_stop_ms(400);
+  add_simulated("when_stuck: PAUSE longest_pause_ms: 5000", slow);
+  const auto is_blocked = [this](int deadline_ms, int time_limit_ms) {
+    const std::string request = fmt::format(
+        "selector {{ hosts: 'a' }} dry_run: true settings {{ deadline_ms: {} }} "
+        "limits {{ cap_bytes_per_s: 1048576 time_limit_ms: {} }}",
+        deadline_ms, time_limit_ms);
+    return call(&Api::start_drain, request)->vms_blocked() == 1;
+  };
+  EXPECT_TRUE(is_blocked(3000, 0));
+  EXPECT_FALSE(is_blocked(9000, 0));
+  EXPECT_TRUE(is_blocked(30'000, 8000));
+  EXPECT_FALSE(is_blocked(30'000, 60'000));
+}
+
 TEST_F(LastResortTest, ADryRunRemembersThatAVmDidNotConverge) {
   add_simulated(kPause);
   migrate("vm");

@@ -70,7 +70,12 @@ std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& so
   const v1::Settings strict = within_budget(settings_, vm.record.policy(), overrides_);
   if (auto failure = foreseen_failure(vm, strict, context_, reports_); failure || has_no_process(vm.record))
     return failure;
-  if (auto obstacle = obstacle_to_one_migration(vm, source); obstacle || time_limit_ == 0s) return obstacle;
+  return lack_of_time(vm, source, settings_);
+}
+
+std::optional<v1::Failure> Feasibility::lack_of_time(const Vm& vm, const Host& source, const v1::Settings& settings) {
+  if (auto obstacle = obstacle_to_one_migration(vm, source, settings); obstacle || time_limit_ == 0s) return obstacle;
+  if (given_time_.contains(&vm)) return std::nullopt;
   const auto too_late = [&](const std::string& why, const std::string& advice) {
     const std::string detail = fmt::format("{}, and the time limit is {}", why, to_string(time_limit_));
     return migration::failed_ending(v1::REASON_DEADLINE, migration::Retry::kUseless, detail, advice).failure();
@@ -86,6 +91,7 @@ std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& so
   if (const Duration wait = wait_under_new_drain(vm, overrides_, context_); wait + copying >= time_limit_)
     return too_late(describe_wait(vm, wait, context_), "allow a longer limit, or add --emergency");
   used += copying;
+  given_time_.insert(&vm);
   return std::nullopt;
 }
 
@@ -104,15 +110,16 @@ const v1::Failure* Feasibility::failure_to_converge(const Vm& vm) const {
   return nullptr;
 }
 
-bool Feasibility::has_way_around(const v1::Failure& failure, const Vm& vm) const {
+bool Feasibility::has_way_around(const v1::Failure& failure, const Vm& vm, const Host& source) {
   const v1::MoveMethod method = last_resort_after(failure.reason(), vm.record.policy());
   if (method == v1::METHOD_LIVE || has_no_process(vm.record)) return false;
   const Duration wait = wait_under_new_drain(vm, overrides_, context_) + restart_notice_of(vm, overrides_);
   if (time_limit_ != 0s && wait >= time_limit_) return false;
   if (method == v1::METHOD_LONG_PAUSE) {
     // The deadlines that a dry run foresees are for a single copy, which a long pause needs too.
-    return failure.reason() != v1::REASON_DEADLINE &&
-           !foreseen_failure(vm, for_long_pause(settings_, vm.record.policy()), context_, reports_);
+    const v1::Settings settings = for_long_pause(settings_, vm.record.policy());
+    return failure.reason() != v1::REASON_DEADLINE && !foreseen_failure(vm, settings, context_, reports_) &&
+           !lack_of_time(vm, source, settings);
   }
   const auto holds = [](const Blocker& blocker) { return blocker.effect == Blocker::kHolds; };
   return !reports_.claim_obstacle(vm) && !reports_.defect_of(vm) &&
@@ -120,11 +127,11 @@ bool Feasibility::has_way_around(const v1::Failure& failure, const Vm& vm) const
 }
 
 // Pages of zeros are not sent, but only the source knows how many there are. So the whole VM counts.
-std::optional<v1::Failure> Feasibility::obstacle_to_one_migration(const Vm& vm, const Host& source) const {
+std::optional<v1::Failure> Feasibility::obstacle_to_one_migration(const Vm& vm, const Host& source,
+                                                                  const v1::Settings& settings) const {
   using migration::failed_ending;
   const Limit limit = slowest_limit(source);
-  const Duration deadline =
-      settings_.has_deadline_ms() ? from_ms(settings_.deadline_ms()) : longest_default_deadline(vm);
+  const Duration deadline = settings.has_deadline_ms() ? from_ms(settings.deadline_ms()) : longest_default_deadline(vm);
   if (!limit.rate.known() || limit.rate.time_for(vm.size) < deadline) return std::nullopt;
   return failed_ending(v1::REASON_DEADLINE, migration::Retry::kUseless,
                        fmt::format("its {} take {} at the {} that {} allows, and the deadline is {}",

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "control/hosts/reports.h"
 #include "control/state/context.h"
@@ -19,8 +20,9 @@ class Feasibility {
   std::optional<v1::Failure> obstacle_to(const Vm& vm, const Host& source);
   // Null unless its latest live migration on record failed for that. It would most likely do so again.
   const v1::Failure* failure_to_converge(const Vm& vm) const;
-  // Whether the VM's policy allows a last resort, and nothing is known to stand in the way of that.
-  bool has_way_around(const v1::Failure& failure, const Vm& vm) const;
+  // Whether the VM's policy allows a last resort, and nothing is known to stand in the way of that. A long pause uses
+  // up time in the same way.
+  bool has_way_around(const v1::Failure& failure, const Vm& vm, const Host& source);
   // Unknown if nothing is declared, and the host has never sent.
   Rate rate_of(const Host& source) const { return slowest_limit(source).rate; }
 
@@ -35,7 +37,10 @@ class Feasibility {
   // Unknown unless every destination's link is declared.
   Rate fastest_destination(const Host& source) const;
   Limit slowest_limit(const Host& source) const;
-  std::optional<v1::Failure> obstacle_to_one_migration(const Vm& vm, const Host& source) const;
+  // For one copy, within the deadline of `settings` and the drain's time limit.
+  std::optional<v1::Failure> lack_of_time(const Vm& vm, const Host& source, const v1::Settings& settings);
+  std::optional<v1::Failure> obstacle_to_one_migration(const Vm& vm, const Host& source,
+                                                       const v1::Settings& settings) const;
 
   const Context& context_;
   const Fleet& fleet_;
@@ -46,6 +51,7 @@ class Feasibility {
   // Zero if there is none.
   const Duration time_limit_;
   std::map<const Host*, Duration> time_used_;
+  std::set<const Vm*> given_time_;
   const Names hosts_;
   std::map<Rate, size_t> destinations_by_link_;
   std::map<std::string, size_t> destinations_by_rack_;

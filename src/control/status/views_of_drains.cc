@@ -507,8 +507,8 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, Feasibility& fea
   std::set<const Vm*> judged;
   for (const auto& [vm, failure] : placement_.rehearse(hosts, landing)) {
     if (!can_leave_its_host(*vm) || !judged.insert(vm).second) continue;
-    const bool has_way_out =
-        !for_all && feasibility.has_way_around(failure, *vm) && could_start_beyond(hosts, *vm, context_, placement_);
+    const bool has_way_out = !for_all && feasibility.has_way_around(failure, *vm, *vm->owner) &&
+                             could_start_beyond(hosts, *vm, context_, placement_);
     has_way_out ? add_last_resort(drain, *vm, *vm->owner, failure) : add_foreseen(*vm, *vm->owner, failure);
   }
   for (const auto& name : hosts) {
@@ -522,7 +522,7 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, Feasibility& fea
       if ((vm->owner != &host && !may_land) || !judged.insert(vm).second) continue;
       const auto obstacle = for_all && can_leave_its_host(*vm) ? for_all : feasibility.obstacle_to(*vm, host);
       const v1::Failure* failure = obstacle ? &*obstacle : feasibility.failure_to_converge(*vm);
-      if (failure && !for_all && feasibility.has_way_around(*failure, *vm)) {
+      if (failure && !for_all && feasibility.has_way_around(*failure, *vm, host)) {
         add_last_resort(drain, *vm, host, *failure);
       } else if (obstacle) {
         add_foreseen(*vm, host, *obstacle);
