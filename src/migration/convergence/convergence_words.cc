@@ -236,6 +236,10 @@ std::string Convergence::obstacle(const Situation& situation) const {
     return fmt::format("the destination's devices need {} to load what they have been sent", to_string(backlog));
   }
   if (situation.waits_for_cap()) return "its host has yet to make up for an earlier pause that exceeded a cap";
+  if (situation.fits() && situation.is_too_late_for_long_pause()) {
+    return fmt::format("too little of its deadline is left for a pause of {}",
+                       to_string(situation.pause_with_answers()));
+  }
   if (situation.fits()) return {};
   return fmt::format("the {} that is left would take a pause of {}, and the budget is {}", left,
                      to_string(situation.predicted_pause()), to_string(situation.limits.pause_budget));

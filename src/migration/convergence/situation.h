@@ -102,17 +102,26 @@ struct Situation {
     return flow.ordinary_rate.time_for(bytes) > limits.pause_budget / (limits.wary ? 8 : 4);
   }
   // A stop that has begun cannot be cut short, and a pause that reaches the deadline is undone.
-  bool has_time_to_stop() const { return age + devices.stop_time() < limits.deadline; }
+  bool has_time_to_stop() const { return age + devices.stop_time() < limits.deadline && !is_too_late_for_long_pause(); }
+  // That would cost the guest seconds for nothing, so the deadline gets the same slack as the budget.
+  bool is_too_late_for_long_pause() const {
+    const Duration time_left = limits.deadline - age;
+    return limits.long_pause && time_left < limits.pause_budget && !fits_budget(pause_with_answers(), time_left);
+  }
   bool waits_for_cap() const { return flow.largest_pause && left() > *flow.largest_pause; }
   // Memory that is sent now will not have to wait long for the devices.
   bool answers_are_near() const {
     const std::optional<Duration> wait = devices.expected_wait(now);
     return (wait && *wait <= 3 * time_to_send(copyable()) + 200ms) || can_wait_in_pause();
   }
-  // A device that has stopped cannot regrow, so this needs no gap. It allows for one more regrowth as the pause begins.
+  // A device that has stopped cannot regrow, so this needs no gap.
   bool can_wait_in_pause() const {
-    const std::optional<Duration> wait = limits.long_pause ? devices.expected_wait(now) : std::nullopt;
-    return wait && fits(predicted_pause() + *wait + devices.longest_regrowth_load() + flow.round_trip);
+    return limits.long_pause && devices.expected_wait(now) && fits(pause_with_answers());
+  }
+  // It allows for one more regrowth as the pause begins.
+  Duration pause_with_answers() const {
+    const Duration wait = devices.expected_wait(now).value_or(Duration{});
+    return predicted_pause() + wait + devices.longest_regrowth_load() + flow.round_trip;
   }
 
   // A livelock must be reported within half the deadline, and a storm that passes before then is not one.

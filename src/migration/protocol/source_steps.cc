@@ -396,8 +396,9 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
   const bool may_wait = readiness_->dialect() == Dialect::kReusable && pauses_undone() >= kUndoneBeforeWaiting;
   // A wait is chosen, so it leaves more of the budget to a host that is slow to run. A long pause has no other choice.
   const double caution = limits_.long_pause ? 0.9 : 1.25;
-  if (fits && (may_wait || limits_.long_pause) && wait &&
-      situation.fits(scaled(pause + *wait + flow_.round_trip, caution))) {
+  const Duration with_wait = pause + wait.value_or(Duration{}) + flow_.round_trip;
+  const bool will_wait = limits_.long_pause ? paused_at_ + with_wait < due() : may_wait;
+  if (fits && wait && will_wait && situation.fits(scaled(with_wait, caution))) {
     if (!std::exchange(waited_in_pause_, true)) actions.note("waited_in_pause");
     return situation.now + host_.tick / 8;
   }

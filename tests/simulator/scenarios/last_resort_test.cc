@@ -153,6 +153,28 @@ TEST(LongPause, ThatCannotFitItsLimitIsNeverBegun) {
   EXPECT_THAT(drain.blockers(0).failure().advice(), testing::HasSubstr("--longest-pause"));
 }
 
+// The first copy takes over 2 s, and the pause 2 s more. The deadline is 1 s and the limit of 3 s.
+TEST(LongPause, ThatItsDeadlineWouldCutShortIsNeverBegun) {
+  Drained drained(kOutwritesTheLink, "when_stuck: PAUSE longest_pause_ms: 3000");
+  drained.start("settings { deadline_ms: 1000 }");
+  drained.finish();
+  EXPECT_EQ(drained.last().tally().guest_lost_us(), 0);
+  EXPECT_EQ(drained.moves().back(), "METHOD_LONG_PAUSE FAILED");
+  EXPECT_EQ(drained.last().failure().reason(), v1::REASON_DEADLINE);
+  EXPECT_THAT(drained.last().failure().detail(), testing::HasSubstr("too little of its deadline"));
+}
+
+TEST(LongPause, DoesNotWaitForAnAnswerThatWouldComeAfterItsDeadline) {
+  constexpr char kSpec[] = R"(
+    devices { count: 1 model: 'a1' initial_bytes: 65536 can_regrow: true behaviour { load_ms: 3000
+      regrow { bytes: 4096 on: PAUSE chance: 1 } } })";
+  Drained drained(kSpec, "when_stuck: PAUSE longest_pause_ms: 4500");
+  drained.start("settings { deadline_ms: 1000 }");
+  drained.finish();
+  EXPECT_EQ(drained.moves().back(), "METHOD_LONG_PAUSE FAILED");
+  EXPECT_LT(drained.last().tally().guest_lost_us(), 100'000);
+}
+
 TEST(LongPause, EndsWithinItsLimitIfItsDestinationDiesAndIsTriedOnceMore) {
   Drained drained(kOutwritesTheLink, kPause);
   drained.start();
