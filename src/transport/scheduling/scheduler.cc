@@ -13,7 +13,6 @@ using Scope = Outflow::Scope;
 
 // With two destinations at once, one that is busy with another source does not leave this link idle.
 constexpr size_t kUsualRoutes = 2;
-constexpr double kWeightOfTheLast = 0.9;
 // A host has found its bottleneck once its best rate has not grown by a quarter in this many round trips.
 constexpr int kTripsToStopGrowing = 4;
 // Where packets are lost, a link has at least this many channels, so that a pause has spares.
@@ -431,16 +430,16 @@ Time Scheduler::tend_pauses(Time now) {
   return due;
 }
 
-// Two VMs at once each take twice as long, and get twice as dirty. That costs more than a moment's idling, except to
-// the hosts that will be the last to finish; and even to those, if their chunks would be small and they lack
-// processors, or their rack has other hosts to fill the gap. Any host serves as many as it takes to fill its link.
+// Two VMs at once each take twice as long, and get twice as dirty. That costs less than a moment's idling, unless the
+// host's chunks would be small, and it lacks processors or its rack has other hosts to fill the gap. Any host serves as
+// many as it takes to fill its link.
 size_t Scheduler::usual_routes() const {
   if (!best_path_.known()) return 1;
   const double filled = meter_.rate().bytes_per_s / best_path_.bytes_per_s;
   const Duration queue = kShortQueue * tuning_.slack;
   const bool chunks_are_small = meter_.rate().in(queue) < std::max(tuning_.worthwhile_chunk, tuning_.whole_packet) * 3;
   const bool too_costly = chunks_are_small && (lateness_ > queue || rack_is_the_limit());
-  if (weight() < kWeightOfTheLast || too_costly) return std::max<size_t>(std::lround(filled), 1);
+  if (too_costly) return std::max<size_t>(std::lround(filled), 1);
   return std::max(static_cast<size_t>(std::lround(1.5 * filled)), kUsualRoutes);
 }
 
