@@ -40,6 +40,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
 - [taking-turns](taking-turns.md): hosts signalled through a bottleneck's queue, before controllers granted reservations
 - [starving-an-easy-vm](starving-an-easy-vm.md): who goes first after a long wait, and what tenants and caps did to small VMs
+- [which-rules-pay](which-rules-pay.md): each of the scheduler's rules, switched off in turn
 - [feeding-slow-devices](feeding-slow-devices.md): keeping every slow device loading from the first moment
 - [leaving-a-destination](leaving-a-destination.md): when a migration starts again on another host
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
