@@ -52,6 +52,11 @@ TEST_F(RouteTest, ASmallerWindowInTheSameQueueIsNoSignOfASlowDestination) {
   EXPECT_FALSE(is_limited(add_route(10_MiB, 10ms), 10ms));
 }
 
+TEST_F(RouteTest, NorIsASlightlyLongerQueueBesideARouteThatIsNotMuchFaster) {
+  add_route(25_MiB, 10ms);
+  EXPECT_FALSE(is_limited(add_route(10_MiB, 12ms), 10ms));
+}
+
 TEST_F(RouteTest, ALongerQueueOrLossesBesideAFasterRouteAre) {
   add_route(40_MiB, 10ms);
   EXPECT_TRUE(is_limited(add_route(10_MiB, 12ms), 10ms));
