@@ -161,7 +161,10 @@ TARGETS = [
 ]
 
 _MAIN_NUMBER = Case(
-    "drain-2000-2ms", "drain-2000", _network(rtt_ms=2, jitter_ms=0.5), _at_most(1.12, 40) | {"api_ms.p99": 200}
+    "drain-2000-2ms",
+    "drain-2000",
+    _network(rtt_ms=2, jitter_ms=0.5),
+    _at_most(1.1, 25, attempts_lost=0, cpu_s_per_gib=20) | {"api_ms.p99": 200},
 )
 _SHORT_QUEUES = _target("short-queues", _at_most(1.1, 120, attempts_lost=0))
 _FEW_SPARES = _target("few-spares", _at_most(1.15, 120, attempts_lost=0))
@@ -187,6 +190,7 @@ NETWORK = [
     _with_kills(_MAIN_NUMBER),
     _DEEP_QUEUES,
     WITH_FAULTS,
+    _target("stuck-vms", {"long_pause_ms.max": 10_000}, at_least={"hosts_emptied": 1}),
     _target("slow-destination", _at_most(1.9)),
     _target("slow-devices", _at_most(1.3)),
     _target("flaky-links", _at_most(1.4)),
@@ -211,16 +215,39 @@ FAST_HOSTS = [
 _REAL_GUESTS = _target("real-guests", _at_most(1.2, 40) | {"blackout_ms.p99": 100})
 _TYPICAL_GUESTS = _target("typical-guests", _at_most(0.62))
 _DEAD_HOSTS = _target("dead-hosts", {"restart_s.max": 20, "powered_off": 1}, at_least={"powered_off": 1})
+_CELL = _target("cell", {"recent_api_ms.p99": 20, "api_ms.p99": 50})
+_CELL_LOSES_1000 = _CELL.varied(
+    "cell-loses-1000", {"faults.0.racks": 25}, at_most={"drain_over_floor": 1.03, "restart_after_fence_s.max": 6}
+)
+CELL = [
+    _CELL,
+    _CELL_LOSES_1000,
+    _CELL_LOSES_1000.varied("cell-loses-1000-at-once", {"fence_together": True}),
+    _CELL_LOSES_1000.varied(
+        "cell-on-one-core",
+        {"controller_cores": 1},
+        at_most={"api_ms.max": 2000, "recent_api_ms.max": 2000, "sound_hosts_called_unreachable": 0},
+    ),
+]
 _NAMED = {
-    case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS, _TYPICAL_GUESTS, _DEAD_HOSTS)
+    case.name: case
+    for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS, _TYPICAL_GUESTS, _DEAD_HOSTS, _CELL)
 }
 WITHOUT_DEVICES = _REAL_GUESTS.varied("real-guests-no-devices", {"vms.0.devices": []})
 _ONE_CORE = _TYPICAL_GUESTS.varied("typical-guests-1-core", {"hosts.old.cores": 1, "hosts.new.cores": 1}, at_most={})
-REAL_GUESTS = [_REAL_GUESTS, WITHOUT_DEVICES, _TYPICAL_GUESTS, _ONE_CORE]
+# It should also take half of virsh's time, for half its CPU.
+_ONE_REAL_GUEST = _target("one-real-guest", {"pause_ms.max": 30})
+_ONE_REAL_GUEST_AFAR = _ONE_REAL_GUEST.varied(
+    "one-real-guest-2ms",
+    _network(rtt_ms=2) | {"hosts.old.link_mbit": 25_000, "hosts.new.link_mbit": 25_000},
+    at_most=_at_most(1.2),
+)
+REAL_GUESTS = [_REAL_GUESTS, WITHOUT_DEVICES, _TYPICAL_GUESTS, _ONE_CORE, _ONE_REAL_GUEST, _ONE_REAL_GUEST_AFAR]
 # For `scripts/workload --virsh`, by case (journal/against-virsh.md, journal/compression.md).
 VIRSH_TUNINGS = {
     # Its shortest drain, and its shortest blackout.
     WITHOUT_DEVICES.name: ("6,1,30", "1,1,30"),
+    _ONE_REAL_GUEST.name: ("1,16,300",),
     _TYPICAL_GUESTS.name: ("3,4,300,1",),
     _ONE_CORE.name: ("3,2,300,1", "3,1,300"),
 }
@@ -254,5 +281,6 @@ PARTS = {
     "devices": list(BY_DEVICES.values()),
     "rollouts": ROLLOUTS,
     "fencing": FENCING,
+    "cells": CELL,
     "linux": REAL_GUESTS,
 }

@@ -28,7 +28,11 @@ def conclude(plan, events, out):
 def _lines(summary):
     failed = ", ".join(f"{count} {reason}" for reason, count in summary["failed"].items() if count) or "none"
     yield "migrations", f"{summary['completed']} completed, {summary['peak_at_once']} at once; failed: {failed}"
-    yield "drain", _say(summary, drain_s="{:.2f} s", floor_s="floor {:.2f} s", drain_over_floor="{:.3f} times that")
+    took = _say(summary, drain_s="{:.2f} s", floor_s="floor {:.2f} s", drain_over_floor="{:.3f} times that")
+    emptied = "" if summary["hosts_emptied"] is None else f"{summary['hosts_emptied']:.0%} of its hosts emptied"
+    yield "drain", "; ".join(filter(None, (took, emptied)))
+    yield "last resort", _say(summary, long_pauses="{} long pauses", drain_restarts="{} restarts")
+    yield "long pause", _spread(summary["long_pause_ms"], "ms")
     forms = {"rollout_floor_s": "floor {:.2f} s", "rollout_over_floor": "{:.3f} times that"}
     yield "rollout", _say(summary, rollout_s="{:.2f} s", **forms, moves_per_vm="{:.3f} moves a VM")
     yield "time left", _say(summary, time_left_given="given {:.0%} of the time", time_left_error="off by up to {:.0%}")
@@ -42,6 +46,7 @@ def _lines(summary):
     yield "migration", _spread(summary["migration_s"], "s")
     yield "abort", _spread(summary["abort_s"], "s")
     yield "API", _spread(summary["api_ms"], "ms")
+    yield "API, recent", _spread(summary["recent_api_ms"], "ms")
     yield "races", _say(summary, stale_acks="{} stale acknowledgments", pauses_undone="{} pauses undone")
     yield "cost", _say(summary, sent_over_state="sent {:.2f} times the state", cpu_s_per_gib="{:.2f} CPU s a GiB")
     yield "storage", _say(summary, storage_requests="{} requests")
@@ -52,6 +57,7 @@ def _lines(summary):
     )
     yield "outage", _spread(summary["outage_after_heal_s"], "s after the heal")
     yield "restarts", _spread(summary["restart_s"], "s after the fault")
+    yield "restarts", _spread(summary["restart_after_fence_s"], "s after the fence")
     if control := summary.get("control_plane"):
         yield "controller", _spread(control["controller_cores"], "cores", "peak")
         yield "store", _spread(control["store_puts_s"], "puts a second", "peak")

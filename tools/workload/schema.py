@@ -142,6 +142,8 @@ class VmGroup:
     memory_mib: float = key(64, above=0)
     size_spread: float = key(1.0, least=1)
     zero_fraction: float = key(0.0, most=1)
+    when_stuck: str = key("wait", one_of=("wait", "pause", "restart"))
+    longest_pause_s: float = key(60.0, least=0.001, most=600)
     text_fraction: float = key(0.0, most=1)
     dirty_mib_s: float = 0.0
     hot_fraction: float = key(0.1, most=1)
@@ -252,8 +254,11 @@ class Workload:
     store_members: int = key(1, least=1)
     tls: bool = True
     fence_after_s: float = key(0, most=86400)
+    fence_together: bool = False
     api_clients: int = 0
     api_hedge_ms: float = 25
+    api_max_age_ms: int = key(0, most=3_600_000)
+    controller_cores: int = 0
     network: Network = Network()
     storage: Storage = Storage()
     hosts: tuple[HostGroup, ...] = key()

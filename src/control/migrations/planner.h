@@ -29,10 +29,11 @@ class Planner : public Fleet::Listener {
   std::function<int32_t()> priority_awaited = [] { return INT32_MIN; };
   // See Course::inspect.
   std::function<void(const Vm&)> inspect = [](const Vm&) {};
+  std::function<RestartHost(const Vm&)> find_restart_host;
 
   // Creates a migration and opens its first attempt in one write, or records that the VM fits nowhere.
   // Returns false, having done nothing, if the VM must wait.
-  bool start(const Vm& vm, const Drain& drain);
+  bool start(const Vm& vm, const Drain& drain, v1::MoveMethod method);
   // Ends the VM's attempt, unless the VM has been paused by then, so that the migration is placed afresh. Returns
   // false, having done nothing, if another write to the VM is under way.
   bool redirect(const Vm& vm);
@@ -100,7 +101,10 @@ class Planner : public Fleet::Listener {
   std::set<std::pair<int32_t, std::string>> lost_;
   Queue pressing_;
   Queue routine_;
+  // The writes to fenced hosts' VMs have a window of their own, so that they take no drain's share of the store.
   StartWindow window_;
+  StartWindow restart_window_;
+  Names restarting_;
   std::map<std::string, Alarm> revisits_;
   // VMs with a write in flight, and those of them whose migration leaves the queue by it, with its source.
   Names writing_;
