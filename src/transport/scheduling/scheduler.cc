@@ -146,6 +146,10 @@ void Scheduler::report(Time now, const VmName& vm, std::optional<Duration> queue
   const Route& route = *entry->route;
   if (!route.is_busy()) return;
   report.set_path_bytes_per_s(route.path.rate().in(1s).count());
+  // A path that carries much of the host's share of a full uplink would get little more toward any other host. That
+  // holds whatever delays its pings, as when all hosts are short of processors.
+  constexpr double kPathsInAShare = 4;
+  if (rack_is_the_limit() && kPathsInAShare * route.path.rate().bytes_per_s > share().bytes_per_s) return;
   // Tenants' flows make queues come and go, and equal paths differ by up to this factor.
   constexpr double kUnevenBesideTenants = 8;
   if (has_tenants() && kUnevenBesideTenants * route.path.rate().bytes_per_s > best_path_.bytes_per_s) return;
