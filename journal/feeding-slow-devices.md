@@ -20,4 +20,7 @@ A timeline of real processes, and the simulator, showed four delays. The figures
 
 - **My first guess was strict priority**: no memory at all while any slow device has state ready. It gave the same 1.203, and 1.078 against 1.063 on 40 drawn fleets, since the link idles between a
   device's reads. A device's window holds 400 ms of its loading, so it is enough that its claim sorts first.
+- **The target of 1.3 is missed with real processes.** On a 32-core machine that ran nothing else, the whole workload took 1.64 to 1.67 in five runs and 1.76 in one, which is no better than the 1.65
+  measured before these changes on another machine. One source with six VMs took 1.30 before them and 1.45 with some of them, in single runs on a busy machine. So the simulator lacks what holds the whole workload up.
+  The next thing to look at is the start, when 28 VMs and their 224 device processes are created at once. That is a guess.
 - Opening attempts earlier gains nothing, because pacing already doubles them with each report while none waits.

@@ -77,7 +77,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | A restore loses an outcome or a cancel, or gives a name twice | Impossible | They are changes since the backup |
 | `vm recover` boots a guest that was stopped while its host was away | Open; no fix built | [Only the owner writes that stop down](bugs/recover-reads-only-the-newest-claim.md) |
 | A failure's reason is an earlier destination's; a pause has no figure | The text now says so; the rest is open, with no test | [Failures](bugs/failure-is-an-earlier-destinations.md) |
-| Equal destinations are taken for slow | Fixed: sources report where each path queues | [Redirections](bugs/equal-destinations-are-taken-for-slow.md) |
+| Equal destinations are taken for slow | Fixed for uneven windows. Open, and rare, for [other causes](leaving-a-destination.md) | [Redirections](bugs/equal-destinations-are-taken-for-slow.md) |
 | A fault uses a throttle up, and the guest is blamed | Mostly fixed. A late fault still fails that one migration, and a drain tries again | [throttle-evidence](throttle-evidence.md) |
 | A cap is taken for a distant link's rate; a rejected stream for a lost peer; a hung QEMU for device 0 | Fixed | [Caps](bugs/cap-is-taken-for-a-distant-links-rate.md), [streams](bugs/rejected-stream-counts-as-a-lost-peer.md), [QEMU](bugs/hung-qemu-is-called-device-0.md) |
 | A drain's time left is off behind a narrow uplink | One cause fixed, and one open | [The attempts](bugs/time-left-holds-only-on-some-seeds.md) |

@@ -32,6 +32,9 @@ longest pause. Where that showed no gain, the simulator's scenarios were run wit
 | Padding before a pause | 1.091 | 1.218 | 1.110 | 1.092 | 1.095 | 1.058 | 1.021 | 41 | Not shown: the simulator has no slow start |
 | The least round trip is shared within a rack | 1.097 | 1.215 | 1.108 | 1.060 | 1.092 | 1.061 | 1.021 | 41 | Not shown |
 
+With real processes, in turn on a quiet machine, deleting that rule took `short-queues` from 1.077 and 1.078 to 1.075 and 1.081, and `few-spares` from 1.175 and 1.128 to 1.133 and 1.151. So it changed nothing
+there, except that both runs of `few-spares` then redirected one attempt.
+
 Three rules about reservations changed no figure by over 0.001, so these fleets hardly call on them: the guess of a rate in a crowd, skipping the measurement between destinations that have proved alike, and
 the wait for a cheaper overdue attempt. No scenario failed without any of them. They and the rows marked "not shown" stay for now, since a study that does not reach a rule says nothing about it.
 They are the next to try, with real processes, on `heavy-stops`, `busy-guests` and a drain with kills.

@@ -148,7 +148,10 @@ bool Redirector::leave_if_sooner(const Vm& vm, const Prospect& prospect) {
   const Placement::Choice choice = placement_.choose(Wish::to_migrate(vm, context_.fleet));
   const Host* other = choice.host;
   if (!other || choice.doubts.any() || other->spec().protocol() == v1::PROTOCOL_LEGACY) return false;
-  if (placement_.ingress_capacity(*other).bytes_per_s < kFasterLink * prospect.capacity.bytes_per_s) return false;
+  // A neighbour may be behind the same full uplink.
+  const bool may_share_uplink = context_.fleet.hosts_in_rack(other->spec().rack()).contains(attempt.destination());
+  const double faster = may_share_uplink ? kUnevenUplink : kFasterLink;
+  if (placement_.ingress_capacity(*other).bytes_per_s < faster * prospect.capacity.bytes_per_s) return false;
 
   const auto time_to_send = [&](Bytes bytes) { return placement_.time_if_sent_alone(*vm.owner, *other, bytes); };
   const Duration wasted = time_to_send(bytes_done(vm));
