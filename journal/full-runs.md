@@ -20,3 +20,7 @@ Each of these failed once at a load of 80 to 300, passed when it was run again, 
 - `test_a_vm_is_restarted_away_from_its_hung_device…`
 - `stranger-stalls-an-agent`
 - `new-cap-outlasts-the-default-deadline`
+- `throttled-move-is-reported-as-a-short-pause` could not tell: its guest lost 0.5 s, and it needs over 1.
+
+`UnevenDestinations.NorDoThinLinksThatAreDeclaredToBeWide` took 13.64 s for a limit of 13.33 when each host was sent one more heartbeat as it started. Only hosts with real guests need that
+heartbeat, so the test's hosts no longer get it. But it shows that this drain passes narrowly, and by its seed.

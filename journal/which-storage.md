@@ -41,7 +41,9 @@ A restart after a fence has no such proof (`test_no_vm_restarts_on_a_host_that_h
 | As an agent starts, another host with its id reads its registration | Chosen. The hosts that were there first decide. It costs one read for each run, and no write |
 
 The host stays `unconfirmed` until the answer, since a VM that is waiting for room would otherwise go there at once. Up to three hosts are asked, a second apart.
-If none answers, the host keeps its last verdict, and a late answer still counts: to wait for ever would keep a zone from restarting its VMs after a power cut.
+If none is up, or none has answered in 30 s, the host keeps its last verdict: to wait for ever would keep a zone from restarting its VMs after a power cut.
+An independent test found three holes in the first build. It accepted a copy once a witness had been silent for a second; one witness that itself had a copy could
+condemn the original; and the verdict only stopped placements, so a host that rebooted with a copy booted its own guest from it. An agent now boots no real guest until it has the verdict.
 That leaves a copy that is first mounted while every host of the original is down, or under an agent that goes on running, and a second storage beside an agent of 0.3.0.
 
 An independent test found that an empty host stayed in the wrong pool after its mount was repaired: it makes no call, and no VM is sent to it. Once a controller has seen

@@ -82,6 +82,7 @@ void Agent::register_on_storage() {
 void Agent::on_recorded_storage(const v1::HostStorage& recorded) {
   known_storage_ = recorded.SerializeAsString();
   registry_.mount().set_recorded(recorded.id());
+  registry_.mount().set_verdict(recorded);
   report_storage();
 }
 

@@ -225,6 +225,10 @@ bool Claimant::is_turned_away() const {
   return takes_a_vm_on && !registry_.mount().refusal().empty();
 }
 
+bool Claimant::doubts_disks() const {
+  return need_ == Need::kStart && is_real_guest_ && process_ && !holds() && !registry_.mount().doubt().empty();
+}
+
 bool Claimant::is_cut_off(Time now, Duration at_least) const {
   return now - at_least >= slow_at_ - kSlowAfter && !obstacle_.why().empty() && !obstacle_.has_claimed_by() &&
          !obstacle_.disk_is_locked() && !has_calls_left();
@@ -355,12 +359,15 @@ Time Claimant::work(Time now) {
   slow_at_ = std::min(slow_at_, now + kSlowAfter);
   if (!registry_.error().empty()) obstacle_ = storage_obstacle(registry_.error());
   if (is_turned_away()) obstacle_ = storage_obstacle(registry_.mount().refusal());
+  if (doubts_disks() && registered() && (registry_.mount().is_copy() || now >= slow_at_))
+    obstacle_ = storage_obstacle(registry_.mount().doubt());
   if (now >= slow_at_ && obstacle_.why().empty()) {
     obstacle_ = storage_obstacle(fmt::format("it does not answer host {}", registry_.host().value));
   }
   // No event marks the time at which is_cut_off becomes true.
   const Time look_again = now < slow_at_ ? slow_at_ : now + 1s;
-  if (idle || calling_ || !registry_.registered() || (is_turned_away() && !has_calls_left())) return look_again;
+  const bool is_held = (is_turned_away() || doubts_disks()) && !has_calls_left();
+  if (idle || calling_ || !registry_.registered() || is_held) return look_again;
   if (const Time due = retry_.due(now); now < due) return std::min(due, look_again);
   take_step();
   return calling_ ? look_again : now;

@@ -158,6 +158,7 @@ class Claimant {
   bool resumes() const { return need_ == Need::kResume || need_ == Need::kResumeIfNeverRun; }
   bool awaits_shared_claim() const { return need_ == Need::kSeeShared || need_ == Need::kPrepareTakeOver; }
   bool is_turned_away() const;
+  bool doubts_disks() const;
   bool awaits_registry() const { return dropped_ && !registry_.is_up_to_date(); }
   bool names(const claims::Holder& holder) const;
   bool is_process(const claims::Holder& holder) const { return stands_for(holder, *process_, adopted_); }

@@ -19,6 +19,13 @@ void Mount::set_recorded(const std::string& id) {
   if (std::exchange(recorded_, id) != id) decide();
 }
 
+void Mount::set_verdict(const v1::HostStorage& recorded) {
+  is_copy_ = recorded.is_copy() && !recorded.unconfirmed();
+  std::string doubt = is_copy_ ? recorded.refusal() : "";
+  if (recorded.unconfirmed()) doubt = "no other host has yet confirmed that this host's mount is not a copy";
+  if (std::exchange(doubt_, doubt) != doubt) on_news_();
+}
+
 Time Mount::advance(Time now) {
   if (looking_ || !in_doubt_) return kNever;
   if (const Time due = retry_.due(now); now < due) return due;

@@ -21,8 +21,9 @@ class Mount {
       : storage_(storage), seed_(seed), on_news_(std::move(on_news)) {}
 
   void begin(const ClusterId& cluster) { cluster_ = cluster; }
-  // The id in the host's record, which may be empty.
+  // As in the host's record. The id may be empty.
   void set_recorded(const std::string& id);
+  void set_verdict(const v1::HostStorage& recorded);
   // It makes no call while all is well, so it may not know that the folder has been replaced.
   void look_again() { in_doubt_ = true; }
   // Call after begin(), and at the time that it returns.
@@ -37,6 +38,9 @@ class Mount {
   const std::string& error() const { return error_; }
   // Why the host must take on no VM, though it goes on with those that it has. Empty if it may.
   std::string refusal() const { return found_ ? found_->refusal() : ""; }
+  // Why no guest may boot from its disks: other hosts have yet to show that it is no copy, or have shown that it is.
+  const std::string& doubt() const { return doubt_; }
+  bool is_copy() const { return is_copy_; }
 
  private:
   bool is_allowed(const std::string& id) const { return recorded_.empty() || id == recorded_; }
@@ -55,6 +59,8 @@ class Mount {
   std::optional<v1::HostStorage> found_;
   std::string id_in_use_;
   std::string error_;
+  std::string doubt_;
+  bool is_copy_ = false;
   bool in_doubt_ = true;
   bool looking_ = false;
   uint64_t ids_offered_ = 0;

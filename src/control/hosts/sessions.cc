@@ -9,6 +9,8 @@
 #include "control/hosts/fenced_runs.h"
 #include "control/placement/pools/host_storage.h"
 #include "control/requests/validation.h"
+#include "control/state/canonical_bytes.h"
+#include "hypervisor/backends.h"
 
 namespace baton::control {
 namespace {
@@ -361,7 +363,7 @@ void Sessions::welcome(Session& session, const Host& host) {
   if (Session* earlier = session_of(host.name)) close(*earlier);
   session.host = &host;
   session.rollout_hold = session.hello.seen().rollout_hold();
-  session.storage = host.record.storage().id();
+  session.storage = host.record.storage();
   session.run = RunNumber{host.record.run()};
   session.pulse = Pulse::for_fleet(context_.fleet.hosts().size());
   // Its silence counts from its last message. An agent answers its Welcome at once, and one that died while its Hello
@@ -518,8 +520,11 @@ void Sessions::on_host(const Host& host) {
   if (!session) return;
   if (host.record.removed() || is_cut_pending(host, context_)) return close(*session);
   if (session->run.is(host.record.run()) && !host.record.fenced()) {
-    // Its agent does not use the new one until it hears this.
-    if (!session->storage.empty() && session->storage != host.record.storage().id()) send_heartbeat(*session);
+    // Its agent uses no new storage, and boots no guest, until it hears this.
+    const v1::HostStorage& storage = host.record.storage();
+    const bool is_replaced = !session->storage.id().empty() && session->storage.id() != storage.id();
+    const bool has_guests = hypervisor::has_backend(host.spec(), hypervisor::kQemuBackend);
+    if (is_replaced || (has_guests && !same(session->storage, storage))) send_heartbeat(*session);
     return announce_cordon(*session);
   }
   context_.network.send(session->id, superseded(was_fenced(host, session->run.value)));
@@ -677,7 +682,7 @@ void Sessions::send_heartbeat(Session& session) {
   if (session.clock_offset_us)
     heartbeat.set_echo_us(to_us(context_.now().time_since_epoch()) + *session.clock_offset_us);
   *heartbeat.mutable_storage() = session.host->record.storage();
-  session.storage = heartbeat.storage().id();
+  session.storage = heartbeat.storage();
   *heartbeat.mutable_time() = context_.clock.now();
   listener_.add_bandwidth(*session.host, heartbeat);
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));

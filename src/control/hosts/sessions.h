@@ -124,7 +124,7 @@ class Sessions : public Fleet::Listener {
     // As the host was last told.
     std::string cordon;
     std::string rollout_hold;
-    std::string storage;
+    v1::HostStorage storage;
   };
 
   void on_host(const Host& host) override;

@@ -11,7 +11,9 @@ namespace {
 
 constexpr Duration kWaitForEachWitness = 1s;
 constexpr size_t kMostWitnesses = 3;
-constexpr Duration kWaitForLateAnswer = 30s;
+// A witness that is up and silent may have a mount that hangs for good.
+constexpr Duration kLongestWait = 30s;
+constexpr Duration kLookAgainAfter = 200ms;
 // Bounds the search in a large fleet, where a pool's hosts mostly have names that sort together.
 constexpr size_t kMostHostsSearched = 256;
 
@@ -38,7 +40,7 @@ bool CopyCheck::takes_on(const Host& host, const v1::HostStorage& found, uint64_
   const auto earlier = checks_.find(host.name);
   if (earlier != checks_.end()) {
     const Check& check = earlier->second;
-    if (!check.is_late && check.question.run().run() == host.record.run() && same(check.found, found)) return true;
+    if (check.question.run().run() == host.record.run() && same(check.found, found)) return true;
     checks_.erase(earlier);
   }
   if (registration == 0 || !storage_to_record(host, found).refusal().empty()) return false;
@@ -69,11 +71,19 @@ const Host* CopyCheck::next_witness(const Host& host, const Check& check) const 
 }
 
 bool CopyCheck::advance(const Host& host, Check& check) {
-  const auto record = [&](const v1::HostStorage& storage) { record_storage(host, storage, context_, [] {}); };
-  for (const auto& probe : check.asked) {
-    if (!probe->answered || !probe->message.error().empty()) continue;
-    record(probe->message.run_is_missing() ? as_copy(check.found, probe->message.host()) : check.found);
+  const auto conclude = [&](const v1::HostStorage& storage) {
+    record_storage(host, storage, context_, [] {});
     return true;
+  };
+  // It may be the witness that has a copy, so one that sees the run outweighs those that do not.
+  std::string accuser;
+  bool is_awaited = false;
+  for (const auto& probe : check.asked) {
+    const Host* witness = context_.fleet.host(probe->message.host());
+    is_awaited |= !probe->answered && witness && can_witness(*witness, check.found.id());
+    if (!probe->answered || !probe->message.error().empty()) continue;
+    if (!probe->message.run_is_missing()) return conclude(check.found);
+    accuser = probe->message.host();
   }
   const auto* last = check.asked.empty() ? nullptr : check.asked.back().get();
   if (last && !last->answered && context_.now() < last->asked_at + kWaitForEachWitness) {
@@ -87,13 +97,14 @@ bool CopyCheck::advance(const Host& host, Check& check) {
     alarm_.ring_within(kWaitForEachWitness);
     return false;
   }
-  if (!std::exchange(check.is_late, true)) {
-    v1::HostStorage before = host.record.storage();
-    before.clear_unconfirmed();
-    record(before.is_copy() && before.id() == check.found.id() ? before : check.found);
+  if (!accuser.empty()) return conclude(as_copy(check.found, accuser));
+  if (is_awaited && context_.now() < check.began + kLongestWait) {
+    alarm_.ring_within(kLookAgainAfter);
+    return false;
   }
-  alarm_.ring_by(check.began + kWaitForLateAnswer);
-  return context_.now() >= check.began + kWaitForLateAnswer;
+  v1::HostStorage before = host.record.storage();
+  before.clear_unconfirmed();
+  return conclude(before.is_copy() && before.id() == check.found.id() ? before : check.found);
 }
 
 void CopyCheck::advance_all() {

@@ -1,8 +1,9 @@
 // Tells a copy of a storage folder from the original, whose id it has too. A VM that restarted on a copy would have old
 // disks and old claims.
 //
-// Each run of an agent registers on its storage. Before that storage counts as confirmed, another host that has the
-// same id is asked whether it sees the registration. If none answers, the host keeps the verdict of its last run.
+// Each run of an agent registers on its storage. Before that storage counts as confirmed, other hosts that have the
+// same id are asked whether they see the registration. If none is up, or can say, the host keeps the verdict of its
+// last run.
 #pragma once
 
 #include "control/migrations/storage_probes.h"
@@ -23,8 +24,6 @@ class CopyCheck {
     cluster::StorageProbe question;
     std::vector<std::shared_ptr<const StorageProbes::Probe>> asked{};
     Time began;
-    // Nobody answered in time, and the record has been written without them.
-    bool is_late = false;
   };
 
   const Host* next_witness(const Host& host, const Check& check) const;

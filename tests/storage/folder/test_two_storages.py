@@ -126,6 +126,20 @@ def test_a_copy_stays_one_while_no_host_has_the_original(cluster, second, tmp_pa
     assert is_copy(cluster, "host-2")
 
 
+def test_a_witness_that_has_a_copy_does_not_condemn_the_original(cluster, tmp_path):
+    link = tmp_path / "mount"
+    link.symlink_to(cluster.dir / "storage")
+    mount(cluster, "host-1", link)
+    for number in range(3):
+        storage_of(cluster, f"host-{number}")
+    shutil.copytree(cluster.dir / "storage", tmp_path / "copy", ignore=shutil.ignore_patterns(".draft-*"))
+    link.unlink()
+    link.symlink_to(tmp_path / "copy")
+    cluster.restart("host-0")
+    storage_of(cluster, "host-0")
+    assert not is_copy(cluster, "host-0")
+
+
 def test_hosts_that_all_change_to_a_copy_take_it_for_their_storage(cluster, tmp_path):
     mount_a_copy(cluster, "host-2", tmp_path / "copy")
     for host in ("host-1", "host-0"):
