@@ -83,6 +83,7 @@ class HostGroup:
     link_mbit: float = 0
     vm_slots: int = 64
     cores: int = 0
+    migration_cores: int = 0
     memory_gib: float = 0
     device_slots: int = 0
     protocol: str = key("reusable", one_of=("reusable", "legacy"))
