@@ -4,7 +4,7 @@ import pytest
 from workload import REPOSITORY, CannotRun
 from workload.load import load
 from workload.plan import Plan
-from workload.virsh import drain
+from workload.virsh import domain, drain
 
 
 def plan_of(*overrides):
@@ -38,3 +38,9 @@ def test_a_drain_ends_when_its_last_guest_runs_and_a_blackout_when_its_client_is
     assert (summary()["ok"], summary()["drain_over_floor"], summary()["blackout_ms"]["max"]) == (True, 1.5, 250)
     events.append({"ev": "connection_broken"})
     assert summary()["violations"] == ["a connection to linux-0 broke"]
+
+
+def test_a_definition_names_its_hosts_cores():
+    plan = plan_of()
+    on_source = domain.on_cores(domain.xml_of(plan.real_guests[0], plan, REPOSITORY), [1, 2])
+    assert '<vcpu placement="static" cpuset="7">1</vcpu>' in domain.on_cores(on_source, [7])

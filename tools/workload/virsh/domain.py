@@ -1,5 +1,6 @@
 """The machine that baton-qemu makes for a workload's guest, in libvirt's words."""
 
+import re
 from pathlib import Path
 from xml.sax.saxutils import escape, quoteattr
 
@@ -7,11 +8,17 @@ from ..plan import Plan, Vm
 from ..real_guests import setup
 
 
+def on_cores(xml: str, cores: list[int]) -> str:
+    """libvirt lets QEMU run on every core of the machine, whatever its own, unless the definition names some."""
+    return re.sub(r"<vcpu\b[^>]*>", f'<vcpu placement="static" cpuset="{",".join(map(str, cores))}">', xml)
+
+
 def xml_of(vm: Vm, plan: Plan, images: Path) -> str:
     return f"""
 <domain type="qemu">
   <name>{vm.name}</name>
   <memory unit="b">{vm.memory_bytes}</memory>
+  <vcpu>1</vcpu>
   <os>
     <type arch="x86_64" machine="pc-q35-10.0">hvm</type>
     <kernel>{escape(str(images / "kernel"))}</kernel>

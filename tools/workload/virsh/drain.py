@@ -114,6 +114,8 @@ class _Drain:
         self._arriving = {host.name: 0 for host in plain_tcp.destinations(plan)}
         self._turns = {host: asyncio.Semaphore(tuned.at_once) for host in plan.hosts}
         self._running_since: dict[str, asyncio.Future[float]] = {}
+        # Of each guest, for each destination.
+        self._definitions: dict[tuple[str, str], Path] = {}
 
     async def run(self, images: Path) -> None:
         try:
@@ -139,8 +141,12 @@ class _Drain:
 
     async def _boot(self, vm: Vm, images: Path) -> None:
         definition = images / f"{vm.name}.xml"
-        definition.write_text(domain.xml_of(vm, self._plan, images))
+        definition.write_text(domain.on_cores(domain.xml_of(vm, self._plan, images), self._hosts.cores[vm.host.name]))
         await self._hosts.virsh(vm.host.name, "create", definition)
+        running = await self._hosts.virsh(vm.host.name, "dumpxml", "--migratable", vm.name)
+        for host in self._arriving:
+            self._definitions[vm.name, host] = images / f"{vm.name}@{host}.xml"
+            self._definitions[vm.name, host].write_text(domain.on_cores(running, self._hosts.cores[host]))
         await self._hosts.virsh(vm.host.name, "migrate-setmaxdowntime", vm.name, str(self._tuning.downtime_ms))
         self._history.record("run", vm=vm.name, host=vm.host.name, epoch=1, step=0, sequence=0, **{"from": "boot"})
 
@@ -166,6 +172,7 @@ class _Drain:
         async with self._turns[vm.host.name]:
             destination = min(self._arriving, key=self._arriving.__getitem__)
             self._arriving[destination] += 1
+            flags += ["--xml", str(self._definitions[vm.name, destination])]
             began = time.monotonic()
             self._history.record("attempt", vm=vm.name)
             await self._hosts.virsh(vm.host.name, "migrate", *flags, vm.name, self._hosts.uri(destination))

@@ -35,12 +35,14 @@ class Hosts:
         """The daemons, and their guests, end with the run's sandbox."""
         self._fabric = fabric
         self._folder = folder
+        self.cores: dict[str, list[int]] = {}
         self._certificates = folder / ".certificates"
         self._make_certificates([fabric.address(host) for host in plan.hosts])
         cores = Cores(len(plan.hosts))
         for name, host in plan.hosts.items():
             self._configure(name)
-            with confined_to(cores.deal(host.group.cores)):
+            self.cores[name] = cores.deal(host.group.cores)
+            with confined_to(self.cores[name]):
                 self._start(name, logs / f"{name}.log")
 
     async def await_daemon(self, host: str) -> None:
