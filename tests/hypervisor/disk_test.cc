@@ -60,6 +60,26 @@ TEST_F(DataDisk, ANewerWriteWaitsForAnOlderOneThatIsLate) {
   EXPECT_EQ(disk.read_small_file(file), "newer");
 }
 
+TEST_F(DataDisk, AReplacementWaitsForAnOlderWriteToo) {
+  for (const Replacement how : {Replacement::kNewFile, Replacement::kExchange, Replacement::kSyncedExchange}) {
+    std::future<bool> newer;
+    ASSERT_TRUE(disk.with_lock(file, [&] {
+      newer = std::async(std::launch::async, [&] { return Disk().replace(file, "newer", how); });
+      EXPECT_EQ(newer.wait_for(100ms), std::future_status::timeout);
+      return disk.overwrite(file, "an older one");
+    }));
+    EXPECT_TRUE(newer.get());
+    EXPECT_EQ(disk.read_small_file(file), "newer");
+  }
+}
+
+TEST_F(DataDisk, AnExchangeLeavesNothingOfLongerContents) {
+  for (const std::string& bytes : {std::string(20'000, 'a'), std::string("b\0b", 3), std::string("c"), std::string()}) {
+    ASSERT_TRUE(disk.replace(file, bytes, Replacement::kExchange));
+    EXPECT_EQ(disk.read_small_file(file), bytes);
+  }
+}
+
 TEST_F(DataDisk, OneFilesLockHoldsUpNoOther) {
   EXPECT_TRUE(disk.with_lock(scratch.path() / "other", [&] {
     Disk second;

@@ -31,6 +31,8 @@ constexpr Duration kRestForEachHost = 5us;
 constexpr Duration kRestForEachFurtherDrain = 100us;
 // Weights are worked out for all drains together. Among more than this, a new one with no cap waits for the tick.
 constexpr size_t kMostDrainsWeighedAtOnce = 16;
+// A survey also orders the host's queue by the newest load times. In a larger drain that waits for a VM of its to move.
+constexpr size_t kMostHostsSurveyedAtEachReport = 500;
 constexpr double kLeastWeight = 0.05;
 // Scales the weights of a drain while one with a higher priority runs.
 constexpr double kOutranked = 0.25;
@@ -99,7 +101,8 @@ bool must_end_now(const Drain& drain, const Context& context) {
     const Host& host = context.fleet.hosts().at(name);
     for (const Vm* vm : host.vms) {
       // Its report could not account for that one, which comes with no migration.
-      if (migration::restart_destination(vm->record) == name) return false;
+      if (migration::restart_destination(vm->record) == name && !migration::is_asked_to_shut_down(vm->record))
+        return false;
       has_arrivals |= may_arrive(*vm, host);
     }
   }
@@ -187,6 +190,16 @@ void Drainer::note_if_dropped(const Migration& migration) {
 void Drainer::reconsider(const Host& host) {
   for (const auto& name : jobs_by_host_[host.name]) {
     jobs_.at(name).sources.at(host.name).stale = true;
+    plan_soon(name);
+  }
+}
+
+void Drainer::on_backlog(const Host& host) {
+  for (const auto& name : jobs_by_host_[host.name]) {
+    Job& job = jobs_.at(name);
+    Source& source = job.sources.at(host.name);
+    source.stale |= job.sources.size() <= kMostHostsSurveyedAtEachReport;
+    if (!source.stale) read_backlog(source);
     plan_soon(name);
   }
 }
@@ -298,18 +311,23 @@ void Drainer::survey(Source& source, const Drain& drain) {
     if (!starting && !sends) continue;
     open.push_back({starting ? kNotYetWritten : vm->revision, vm->size});
     if (!source.has_earlier_vms)
-      source.has_earlier_vms = !standing_of(*vm, drain, context_.fleet, helpers_.placement).goes_last;
+      source.has_earlier_vms = !standing_of(*vm, drain, context_, helpers_.placement).goes_last;
   }
   order_departures(source.queue, std::move(scouted), helpers_.reports);
+  source.open = sizes_newest_first(std::move(open));
+  read_backlog(source);
+}
 
+void Drainer::read_backlog(Source& source) {
+  const Host& host = *source.host;
   const Reports::OfHost& report = helpers_.reports.of_host(host.name);
   const uint64_t ended_since_report = host.attempts_ended - report.attempts_ended;
-  source.pipeline = Pipeline(report.backlog, sizes_newest_first(std::move(open)), ended_since_report);
+  source.pipeline = Pipeline(report.backlog, source.open, ended_since_report);
   helpers_.placement.set_unsent(host, source.pipeline.unsent_bytes());
 }
 
 void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
-  const Standing standing = standing_of(vm, drain, context_.fleet, helpers_.placement);
+  const Standing standing = standing_of(vm, drain, context_, helpers_.placement);
   if (standing.blocked_by) {
     source.waiting |= is_for_lack_of_a_host(*standing.blocked_by);
     source.remaining += awaits_room(drain, standing);
@@ -323,7 +341,7 @@ void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
   if (clearing) source.clearing.insert(clearing->name);
   source.running += clearing != nullptr;
   const bool resting = clearing || !can_leave_its_host(vm) || standing.retry_at > context_.clock.now_ms() ||
-                       wait_for_schedule(vm, drain, context_) > 0s ||
+                       wait_for_schedule(vm, drain, standing, context_) > 0s ||
                        (standing.goes_last && jobs_.at(drain.name).has_earlier_vms);
   source.waiting |= resting;
   source.has_earlier_vms |= !resting && !standing.goes_last;
@@ -443,7 +461,7 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     // A stale source was changed by a drain with a higher priority, just now.
     if (source.queue.empty() || source.stale) continue;
     if (!first.empty() && !first.contains(name)) continue;
-    if (!source.host->up() || !helpers_.reports.awaits_clock_of(*source.host)) turns.push(&source);
+    turns.push(&source);
   }
 
   const Bytes mean_left = all_left / std::max<size_t>(senders, 1);
@@ -455,6 +473,7 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     if (tried == kStartsInOneTurn) return plan_soon(drain.name);
     Source& source = *turns.top();
     turns.pop();
+    if (source.host->up() && helpers_.reports.awaits_clock_of(*source.host)) continue;
     size_t& in_rack = running_in_rack[source.host->spec().rack()];
     if (!below(source.running, limits.per_host()) || !below(in_rack, limits.per_rack())) continue;
     if (!limits.at_once() && source.host->up() && !is_called_for(source, drain, mean_left)) continue;
@@ -485,6 +504,8 @@ void Drainer::note_places_wanted(Job& job, const Drain& drain, size_t most) {
 // to need it. Where destinations are the bottleneck every attempt gets a like share, so a busy source needs several.
 bool Drainer::is_called_for(const Source& source, const Drain& drain, Bytes mean_left) const {
   const Vm& vm = *source.queue.back();
+  // It sends nothing.
+  if (standing_of(vm, drain, context_, helpers_.placement).method == v1::METHOD_RESTART) return true;
   const Pipeline& pipeline = source.pipeline;
   if (!pipeline.has_room_for(vm.size, first_deadline(drain.stored().settings(), vm, context_.fleet))) return false;
   const double shares = source.bytes_left().real() / std::max(mean_left.real(), 1.0);
@@ -497,8 +518,10 @@ bool Drainer::is_called_for(const Source& source, const Drain& drain, Bytes mean
 bool Drainer::start_next(Source& source, const Drain& drain) {
   const Vm& vm = *source.queue.back();
   source.queue.pop_back();
+  const Standing standing = standing_of(vm, drain, context_, helpers_.placement);
   // Its window may have closed while it was queued.
-  if (wait_for_schedule(vm, drain, context_) > 0s || !helpers_.planner.start(vm, drain)) {
+  if (standing.blocked_by || wait_for_schedule(vm, drain, standing, context_) > 0s ||
+      !helpers_.planner.start(vm, drain, standing.method)) {
     source.waiting = true;
     const Host* clearing = helpers_.planner.host_cleared_for(vm.name);
     if (!clearing) return false;
@@ -511,6 +534,7 @@ bool Drainer::start_next(Source& source, const Drain& drain) {
   ++source.running;
   source.sending = true;
   source.queued_bytes -= vm.size;
+  source.open.insert(source.open.begin(), vm.size);
   source.pipeline.add(vm.size);
   helpers_.placement.set_unsent(*source.host, source.pipeline.unsent_bytes());
   const Need need = Need::to_migrate(vm);

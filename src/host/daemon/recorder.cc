@@ -53,8 +53,9 @@ void Recorder::on_phase(const Subject& subject, v1::Phase phase) {
   if (order == TestPoints::Order::kCorrupt) handlers_.corrupt(subject.vm, subject.attempt);
 }
 
+// Requests and acknowledgments justify a pause, whose phase is recorded after them.
 void Recorder::on_request(const Subject& subject, uint32_t device, uint64_t request) {
-  history_.record(
+  history_.record_with_next(
       Time::clock::now(), "request",
       {{"vm", subject.vm.value}, {"attempt", label_of(subject)}, {"device", uint64_t{device}}, {"request", request}});
   log_about(subject, log::Level::kDebug, "request", {{"device", device}, {"request", request}});
@@ -62,12 +63,12 @@ void Recorder::on_request(const Subject& subject, uint32_t device, uint64_t requ
 }
 
 void Recorder::on_ack(const Subject& subject, uint32_t device, uint64_t request, bool accepted) {
-  history_.record(Time::clock::now(), "ack",
-                  {{"vm", subject.vm.value},
-                   {"attempt", label_of(subject)},
-                   {"device", uint64_t{device}},
-                   {"request", request},
-                   {"accepted", accepted}});
+  history_.record_with_next(Time::clock::now(), "ack",
+                            {{"vm", subject.vm.value},
+                             {"attempt", label_of(subject)},
+                             {"device", uint64_t{device}},
+                             {"request", request},
+                             {"accepted", accepted}});
   log_about(subject, log::Level::kDebug, "acknowledgment",
             {{"device", device}, {"request", request}, {"accepted", accepted}});
   metrics_.on_ack(subject, device, request, accepted);
@@ -94,6 +95,8 @@ void Recorder::on_note(const Subject& subject, std::string_view event, std::stri
     history_.record(Time::clock::now(), "claim_refused",
                     {{"vm", subject.vm.value}, {"host", host_.value}, {"detail", detail}});
   }
+  if (event == "shut_down")
+    history_.record(Time::clock::now(), "shut_down", {{"vm", subject.vm.value}, {"host", host_.value}});
   const bool is_refusal = event == "message_refused" || event == "call_failed";
   const bool needs_operator = is_refusal || event == "agent_refused" || event == "livelock_likely" ||
                               event == "storage_unusable" || event.starts_with("claim_");
