@@ -40,7 +40,7 @@ void fuzz(std::span<const std::byte> input) {
   Buffer state;
   for (size_t repeat = 0; repeat < kRepeats; ++repeat) state.insert(state.end(), input.begin(), input.end());
   Buffer payload(state.size() + 64);
-  const int level = number(0) % 2 == 0 ? Encoder::kFastestLevel : Encoder::kBestLevel;
+  const int level = number(0) % 2 == 0 ? Encoder::kFastestLevel : Encoder::kUsualLevel;
   payload.resize(encoder.compress(std::array{std::span{state}}, level, payload));
   BATON_CHECK(expanded(payload, state.size()) == state);
   BATON_CHECK(expanded(payload, state.size() - 1).empty() && expanded(payload, state.size() + 1).empty());

@@ -47,7 +47,7 @@ Encoder::Encoder() : context_(ZSTD_createCCtx(), ZSTD_freeCCtx), copy_(kLargestC
   if (!context_) throw std::bad_alloc();
   // This makes the library allocate the largest of its tables.
   std::array<std::byte, 256> ignored{};
-  ZSTD_compressCCtx(context_.get(), ignored.data(), ignored.size(), copy_.data(), copy_.size(), kBestLevel);
+  ZSTD_compressCCtx(context_.get(), ignored.data(), ignored.size(), copy_.data(), copy_.size(), kUsualLevel);
 }
 
 // The library reads its input more than once. If that changed meanwhile, pages that nobody wrote could arrive damaged.

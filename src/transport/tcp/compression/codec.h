@@ -28,7 +28,6 @@ class Encoder {
 
   static constexpr int kFastestLevel = -3;
   static constexpr int kUsualLevel = 1;
-  static constexpr int kBestLevel = 3;
 
  private:
   std::unique_ptr<ZSTD_CCtx_s, size_t (*)(ZSTD_CCtx_s*)> context_;

@@ -14,10 +14,9 @@ constexpr Duration kReleaseEvery = 20ms;
 constexpr size_t kLeastGain = 16;
 
 // A backlog means that the link takes chunks faster than the idle processors compress them. The fastest level then
-// saves the most bytes in a second, and the best one saves the most from each chunk.
+// saves the most bytes in a second, and the usual one more from each chunk. Higher ones gained nothing.
 int level_for(size_t jobs_waiting) {
   constexpr size_t kOneBurst = 12;
-  if (jobs_waiting <= 1) return Encoder::kBestLevel;
   return jobs_waiting <= kOneBurst ? Encoder::kUsualLevel : Encoder::kFastestLevel;
 }
 
