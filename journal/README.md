@@ -59,6 +59,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [resuming](resuming.md): an attempt outlives its link, and how long it waits for a new one
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket
 - [guests-that-work-in-phases](guests-that-work-in-phases.md): waiting for a quiet phase, and one meter of regrowth
+- [compression](compression.md): ahead of the link, on idle processors, against `virsh` with zstd
+- [cores-for-migrations](cores-for-migrations.md): an affinity, and what a guest's own work loses
 - [fast-hosts](fast-hosts.md): pages, hashing and channels at 100 Gbit/s, and how far the roofline is
 - [default-deadline](default-deadline.md): a deadline that follows the first copy, and early word of a livelock
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause

@@ -249,7 +249,7 @@ VIRSH_TUNINGS = {
     WITHOUT_DEVICES.name: ("6,1,30", "1,1,30"),
     _ONE_REAL_GUEST.name: ("1,16,300",),
     _TYPICAL_GUESTS.name: ("3,4,300,1",),
-    _ONE_CORE.name: ("3,2,300,1", "3,1,300"),
+    _ONE_CORE.name: ("3,2,300,1",),
 }
 PUBLIC = [_NAMED.get(name) or Case(name, name) for name in _public_drains()]
 
