@@ -19,17 +19,26 @@ enum class FrameKind : uint32_t {
   kMainAfterSync = 2,
   // All that one of QEMU's multifd channels wrote at once, except for the pages of the guest's memory.
   kPacket = 3,
+  // Ranges of the guest's memory that QEMU has discarded, so that they now read as zeros.
+  kDiscarded = 7,
 
   // Between hosts: bytes of a migration stream without multifd. No kind begins as that does, with a 'Q'.
   kStream = 4,
   // The same, from stop-copy. Devices read the guest's memory as they load, so these wait until all of it is there.
   kStreamAfterPages = 5,
+  // The numbers of huge pages that are mostly in use, in 4 bytes each, so that the destination can allocate them early.
+  kHugePages = 6,
 };
 
 // Little-endian, as is every host that runs real guests.
 struct FrameHeader {
   FrameKind kind;
   uint32_t length;
+};
+
+struct DiscardedRange {
+  uint64_t offset;
+  uint64_t length;
 };
 
 // QEMU's MultiFDPacket_t, since version 9.0. It is big-endian.
