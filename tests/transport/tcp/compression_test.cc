@@ -138,8 +138,10 @@ TEST_F(CompressedLink, CarriesScatteredPagesThatAnIdleThreadCompressed) {
 
 TEST_F(CompressedLink, RandomBytesStartNoThread) {
   a.memory = Memory::random(kPages);
+  // An earlier test's may still be exiting.
+  const int before = idle_threads();
   EXPECT_FALSE(a.peers.compressor(link)->start(kVm, chunk({0, kPages}).chunk()));
-  EXPECT_EQ(idle_threads(), 0);
+  EXPECT_LE(idle_threads(), before);
 }
 
 TEST_F(CompressedLink, WorkThatIsGivenUpLetsGoOfTheVmsMemory) {
