@@ -46,7 +46,7 @@ leaving took 13 s and then 7.5 s: at 4 Mbit/s that queue is two packets, and pin
 **The simulator missed a starved machine.** In one `drain-2000` whose cores were taken away for 400 s in all, the rule left 26 equal destinations, and the drain took 1.60. There an average destination
 takes a quarter of its link, so nearly any is "three times slower than the best", and all rests on the queues. My reading, not traced, is that late agents made those. Now a path that carries a quarter of its host's share of a full
 uplink is never blamed on its destination. On new seeds (2001 to 2040) that moved `slow-destination` from 1.476 to 1.517, against 5.32 with the old rule, and left `uneven` at 1.219, against 1.211.
-`drain-2000` at 2 ms, on that seed and a machine that was not starved, then took 1.09 and lost no attempt.
+`drain-2000` at 2 ms, on that seed and a machine that was not starved, then took 1.09 and lost no attempt. Confined to 12 cores it took 2.2 and lost none. That was not tried without the change, and stolen cores were not tried again.
 
 **Equal destinations are still left now and then.** On those seeds no fleet of `equal`, `far` or `devices` lost an attempt, where the old rule lost 8 in 4. But `busy` seed 2006 lost 33, where the old rule lost 3. Its attempts moved between
 hosts behind one full uplink. With the change above it loses 9; and now that a host of the same rack must be four times as fast, 6. `tenants` went from 9 to 2, against none.
