@@ -245,6 +245,7 @@ class StoreMistakeTrial {
 
   void create_a_vm(bool name_is_new) {
     people_.lift_all_cordons();
+    stuck_vms_.lift_cordons();
     world_.run_for(1s);
     // The operator's calls may be delayed.
     world_.run_until([this] { return world_.records.cordons.empty(); }, 30s);

@@ -21,6 +21,13 @@ void StuckVms::work_until(Time end) {
   keep_doing(world_.random.spread(100ms, 10s), [this] { meddle_with_a_last_resort(); });
 }
 
+void StuckVms::lift_cordons() {
+  if (!scenario_.has_last_resorts) return;
+  v1::UncordonHostsRequest request;
+  for (const auto& [host, record] : world_.records.hosts) request.mutable_selector()->add_hosts(host);
+  client_.change(&Api::undrain_hosts, request);
+}
+
 // A shutdown is over in moments, so chance alone would seldom have an owner withdraw one.
 void StuckVms::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
   const bool is_ordered = before.shutdown_epoch() == 0 && after.shutdown_epoch() != 0;

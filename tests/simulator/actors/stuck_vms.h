@@ -12,6 +12,8 @@ class StuckVms final : public Witness {
   StuckVms(World& world, const Scenario& scenario) : world_(world), scenario_(scenario), client_(world, "owner") {}
 
   void work_until(Time end);
+  // A restore can bring back cordons that it had lifted.
+  void lift_cordons();
   bool idle() const { return client_.unanswered() == 0 && undrains_due_ == 0; }
 
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
