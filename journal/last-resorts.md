@@ -52,3 +52,11 @@ too cautious would otherwise restart VMs that could have moved.
 
 - The simulator (`--last-resorts`, seeds 7 and 79): an owner who asked for notice while the inquiry was under way got none. The notice is now checked in the write that orders the shutdown.
 - `stuck-vms.toml` with the planner killed: the inquiry found too few voters for a moment, and failed the migration, though a controller's fault excuses only delay. It now waits.
+- A real guest that was moved live before it had obeyed its shutdown stayed off, since the claim raised the epoch and so dropped `shutdown_epoch`. It now follows every change of owner.
+- A dry run stopped at the first reason against a live migration, so slow devices hid that a long pause's one copy would miss the deadline or the time limit.
+- A long pause of 14 s was begun 1.4 s before its deadline. The rule for live migrations, that the devices have time to stop, risks only milliseconds. A long pause must fit
+  what is left, and so must a wait for answers within it.
+- A pause of 14 s with a limit of 25 s never began on a link of 80 Mbit/s. **Wrong guess: that so slow a link's reservation was never measured.** It was. But a round that
+  only shortens a fitting pause asked for one, each such hold counts as unused, and the rests between them grew to 4 s. The pause then waited out a rest, during which the
+  estimate of QEMU's stream grew until it called for another round. Such rounds now go without a reservation, and only if they leave time for the pause.
+  In the simulator, the first rule alone took a long pause's migration from 33.1 s to 30.7 s, which is its time on the link.

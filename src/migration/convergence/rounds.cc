@@ -195,7 +195,9 @@ bool Rounds::out_of_remedies(const Limits& limits) const {
 
 // If the destination's devices are slower than an ordinary share, a reservation would lapse unused, and the guest would
 // undo the rounds so far while it waited for the next.
+// Nor is one of use to a long pause that already fits, which would then have to wait out the rest that follows it.
 bool Rounds::needs_whole_link(const Situation& situation) const {
+  if (situation.limits.long_pause && situation.fits()) return false;
   const Duration to_send = situation.flow.ordinary_rate.time_for(situation.copyable());
   return outwritten_ && situation.devices.time_to_load_dirty() <= std::max(to_send, situation.brief_load());
 }
@@ -221,6 +223,8 @@ bool Rounds::wants_round(const Situation& situation) const {
   if (!situation.answers_are_near() || !situation.could_fit()) return false;
   if (situation.copyable().none() || situation.now < rest_until_ || awaits_quiet_phase_) return false;
   if (!small_enough(situation)) return true;
+  // A round that may shrink nothing must leave time for a long pause.
+  if (situation.is_too_late_for_long_pause(/*after=*/situation.time_to_copy())) return false;
   if (gaps_are_short_ && situation.devices.waiting().empty()) return false;
 
   // The budget is a ceiling. Go on while the rest is a real part of the pause, and a round still shrinks it.

@@ -104,8 +104,8 @@ struct Situation {
   // A stop that has begun cannot be cut short, and a pause that reaches the deadline is undone.
   bool has_time_to_stop() const { return age + devices.stop_time() < limits.deadline && !is_too_late_for_long_pause(); }
   // That would cost the guest seconds for nothing, so the deadline gets the same slack as the budget.
-  bool is_too_late_for_long_pause() const {
-    const Duration time_left = limits.deadline - age;
+  bool is_too_late_for_long_pause(Duration after = {}) const {
+    const Duration time_left = limits.deadline - age - after;
     return limits.long_pause && time_left < limits.pause_budget && !fits_budget(pause_with_answers(), time_left);
   }
   bool waits_for_cap() const { return flow.largest_pause && left() > *flow.largest_pause; }

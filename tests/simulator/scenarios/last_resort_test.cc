@@ -144,6 +144,28 @@ TEST(LongPause, SendsNoRoundThatCannotShortenIt) {
   EXPECT_LT(drained.last().tally().sent_bytes(), 2.2 * 17e6);
 }
 
+// The first round takes 15 s and leaves 7 s of state, so a second looks worth trying.
+constexpr char kOutwritesTheLinkInPart[] = R"(memory_bytes: 67108864
+  devices { count: 2 model: 'a1' state_bytes: 30000000 behaviour { dirty_bytes_per_s: 1e11 } })";
+
+TEST(LongPause, FollowsItsLastRoundAtOnce) {
+  Drained drained(kOutwritesTheLinkInPart, "when_stuck: PAUSE longest_pause_ms: 20000");
+  drained.start();
+  ASSERT_TRUE(drained.world.run_until([&] { return drained.record().attempt().long_pause(); }, 2min));
+  const Time began = drained.world.now();
+  EXPECT_EQ(drained.finish().vms_paused_long(), 1);
+  const Duration took = drained.world.now() - began;
+  drained.world.run_for(1s);
+  const Bytes sent{drained.last().tally().sent_bytes()};
+  EXPECT_LT(took, Rate::of(8_MiB, 1s).time_for(sent) + 1s);
+}
+
+TEST(LongPause, SendsNoRoundThatWouldLeaveNoTimeForIt) {
+  Drained drained(kOutwritesTheLinkInPart, "when_stuck: PAUSE longest_pause_ms: 20000");
+  drained.start("settings { deadline_ms: 8000 }");
+  EXPECT_EQ(drained.finish().vms_paused_long(), 1);
+}
+
 TEST(LongPause, ThatCannotFitItsLimitIsNeverBegun) {
   Drained drained(kResumesSlowly, "when_stuck: PAUSE longest_pause_ms: 1000");
   drained.start("overrides { budget: true }");
