@@ -135,10 +135,10 @@ std::unique_ptr<Client::Stub> Client::stub_for(size_t controller) const {
 
 grpc::Status Client::with_recency(grpc::ClientContext& context, const std::function<grpc::Status()>& call) const {
   const TokenFile::Content before = token_file_ ? token_file_->read() : TokenFile::Content{};
-  if (max_age_ > 0s && (!token_file_ || before.token())) {
+  if (max_age_ > 0s && (!token_file_ || before.token()))
     context.AddMetadata(control::kMaxAgeHeader, std::to_string(to_ms(max_age_)));
-    if (const auto token = before.token()) context.AddMetadata(control::kAfterHeader, *token);
-  }
+  // A strict read has it too, or its answer would replace a token that a restore has lost, and nobody would be told.
+  if (const auto token = before.token()) context.AddMetadata(control::kAfterHeader, *token);
   grpc::Status status = call();
   const bool is_answered = exit_for(status.error_code()) != Exit::kUnreachable && !pushback(context);
   if (token_file_ && is_answered) token_file_->update(before, trailer(context, control::kTokenTrailer));

@@ -48,7 +48,8 @@ def test_only_an_answer_from_the_mirror_has_a_token(shared_cluster):
     assert call(channel(shared_cluster), "CreateVms")[1] is None
 
 
-def test_the_command_line_says_once_that_a_restore_has_lost_its_token(cluster, tmp_path):
+@pytest.mark.parametrize("age", [("--max-age", "3s"), ()], ids=["recent", "strict"])
+def test_the_command_line_says_once_that_a_restore_has_lost_its_token(cluster, tmp_path, age):
     file = ("--token-file", tmp_path / "token")
     cluster.run("cluster", "backup", tmp_path / "backup")
     cluster.run("host", "label", "host-0", "--set", "lost=yes", *file)
@@ -58,7 +59,7 @@ def test_the_command_line_says_once_that_a_restore_has_lost_its_token(cluster, t
     with cluster.paused("controller-0"), cluster.background("up"):
         cluster.run("cluster", "restore", tmp_path / "backup", "--timeout", "2m")
     eventually(lambda: cluster.json("cluster", "show", "--timeout", "2m")["state"] == "READY", "the restore to end")
-    assert "restored" in cluster.run("host", "list", "--max-age", "3s", *file, status=2).stderr
+    assert "restored" in cluster.run("host", "list", *age, *file, status=2).stderr
     assert "lost" not in cluster.json("host", "show", "host-0", "--max-age", "3s", *file)["spec"]["labels"]
 
 
