@@ -60,3 +60,7 @@ too cautious would otherwise restart VMs that could have moved.
   only shortens a fitting pause asked for one, each such hold counts as unused, and the rests between them grew to 4 s. The pause then waited out a rest, during which the
   estimate of QEMU's stream grew until it called for another round. Such rounds now go without a reservation, and only if they leave time for the pause.
   In the simulator, the first rule alone took a long pause's migration from 33.1 s to 30.7 s, which is its time on the link.
+- A shutdown that ended just after a controller's start was recorded as a start on the old host, since no VM changes hands until the voters have attended. The guest was then
+  shut down again. The write now waits for them, unless too few are up. Handing over at once was the other option, but the VM would stay down for as long as they were away.
+- A VM that was handed to a host that had just died stayed down until a fence. A host that has taken no epoch has started nothing, so the planner takes the VM back.
+  A store that lost that write would show the same record, so this holds only within the timeline in which the migration began.

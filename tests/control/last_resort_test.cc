@@ -210,6 +210,69 @@ TEST_F(LastResortTest, ADestinationThatIsCordonedMeanwhileIsReplacedOrElseTheShu
   EXPECT_EQ(events("VM_SHUTDOWN"), 1);
 }
 
+TEST_F(LastResortTest, AShutdownThatEndsAsAControllerStartsStillHandsTheGuestOver) {
+  add_guest(kRestart);
+  drain_until_stuck();
+  const std::string to = record("vm").restart_host();
+  const uint64_t epoch = record("vm").epoch();
+  for (const char* name : {"b", "c"}) {
+    host(name).go_silent();
+    host(name).on_lost();
+  }
+  start_controller();
+  report("a", Change::POWERED_OFF);
+  for (const char* name : {"b", "c"}) host(name).speak_again();
+  wait(3s);
+  EXPECT_EQ(record("vm").epoch(), epoch);
+  // A host repeats what has not been answered.
+  report("a", Change::POWERED_OFF);
+  EXPECT_EQ(record("vm").owner(), to);
+  EXPECT_EQ(events("VM_SHUTDOWN"), 1);
+}
+
+TEST_F(LastResortTest, AGuestThatWasGivenToADeadHostStartsOnAnotherOrElseOnItsOldOne) {
+  add_guest(kRestart);
+  for (const char* name : {"d", "e"}) add_host(name);
+  for (const char* name : {"b", "c"}) host(name).boots = false;
+  drain_until_stuck();
+  const std::string name = record("vm").migration();
+  const std::string first = record("vm").restart_host();
+  const std::string second = first == "b" ? "c" : "b";
+  host(first).go_silent();
+  report("a", Change::POWERED_OFF);
+  ASSERT_EQ(record("vm").owner(), first);
+  wait(15s);
+  ASSERT_EQ(record("vm").owner(), second);
+  EXPECT_EQ(migration(name).destination(), second);
+
+  host(second).go_silent();
+  wait(15s);
+  EXPECT_EQ(record("vm").owner(), "a");
+  EXPECT_EQ(migration(name).failure().reason(), v1::REASON_PEER_LOST);
+}
+
+TEST_F(LastResortTest, AGuestThatASilentHostMayHaveStartedAwaitsItsFence) {
+  add_guest(kRestart);
+  drain_until_stuck();
+  const std::string to = record("vm").restart_host();
+  report("a", Change::POWERED_OFF);
+  ASSERT_NE(record("vm").epoch_run(), 0);
+  host(to).go_silent();
+  wait(1min);
+  EXPECT_EQ(record("vm").owner(), to);
+}
+
+TEST_F(LastResortTest, SoDoesOneWhoseStartTheStoreCouldHaveLost) {
+  add_guest(kRestart);
+  drain_until_stuck();
+  const std::string to = record("vm").restart_host();
+  host(to).go_silent();
+  report("a", Change::POWERED_OFF);
+  start_controller();
+  wait(1min);
+  EXPECT_EQ(record("vm").owner(), to);
+}
+
 TEST_F(LastResortTest, AGuestThatCouldNotStartAgainIsNotShutDown) {
   add_guest(kRestart);
   host("a").lost_images = {"vm"};

@@ -43,6 +43,11 @@ bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, R
          context.fleet.unreachable_hosts().contains(record.attempt().destination());
 }
 
+bool ends_shutdown(const cluster::VmRecord& record, const cluster::Change& change) {
+  return migration::is_asked_to_shut_down(record) &&
+         (change.kind() == cluster::Change::RECOVER || change.kind() == cluster::Change::POWERED_OFF);
+}
+
 // The transaction must have read the host's run.
 std::optional<cluster::ControllerMessage> refusal(const HostWrites::Author& author, const store::Outcome& outcome) {
   const store::Entry* run = found(outcome, keys::kRun + author.host.value);
@@ -170,6 +175,7 @@ bool HostWrites::may_journal(const Author& author, const std::string& vm, const 
 void HostWrites::change(Author author, cluster::ChangeRequest request, Done done) {
   if (!may_journal(author, request.vm(), request.change().arrival())) return done(std::nullopt);
   const Vm* vm = context_.fleet.vm(request.vm());
+  if (vm && could_soon_hand_over(vm->record, request.change())) return done(std::nullopt);
   try_change({std::move(author), std::move(request), std::move(done)},
              vm ? vm->record : cluster::VmRecord::default_instance(), vm ? vm->revision : 0);
 }
@@ -201,12 +207,18 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   });
 }
 
+// No VM changes hands just after a controller has started. One that a drain has shut down would start where it is, and
+// be shut down again. So its host gets no answer until the voters have attended, and asks again.
+bool HostWrites::could_soon_hand_over(const cluster::VmRecord& record, const cluster::Change& change) const {
+  return ends_shutdown(record, change) && !migration::restart_destination(record).empty() &&
+         context_.awaits_majority() && has_quorum_();
+}
+
 // A VM that has died on a cordoned host had better start elsewhere, than start there and have to move. Not so one that
 // has a migration, which would then be reported completed though the VM had only been recovered.
 bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const {
-  const bool has_ended = change.kind() == cluster::Change::RECOVER || change.kind() == cluster::Change::POWERED_OFF;
-  if (has_ended && migration::is_asked_to_shut_down(record) && context_.fleet.vm(record.name()) &&
-      next_owner_(record) && migration::finish_shutdown(record, author.host, author.run, change))
+  if (ends_shutdown(record, change) && context_.fleet.vm(record.name()) && next_owner_(record) &&
+      migration::finish_shutdown(record, author.host, author.run, change))
     return true;
   const Vm* vm = change.kind() == cluster::Change::RECOVER ? context_.fleet.vm(record.name()) : nullptr;
   const bool is_sent_away = record.restart_elsewhere() && migration::is_to_restart(record);

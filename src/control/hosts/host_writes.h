@@ -21,7 +21,11 @@ class HostWrites {
   // Gives the other host that could start the VM now, or null.
   using NextOwner = std::function<const Host*(const cluster::VmRecord&)>;
 
-  HostWrites(Context& context, NextOwner next_owner) : context_(context), next_owner_(std::move(next_owner)) {}
+  // Whether enough voters are up to confirm a new timeline.
+  using HasQuorum = std::function<bool()>;
+
+  HostWrites(Context& context, NextOwner next_owner, HasQuorum has_quorum)
+      : context_(context), next_owner_(std::move(next_owner)), has_quorum_(std::move(has_quorum)) {}
 
   // Registers the run after the one in the mirror. `done` learns the result from the mirror too.
   // `former` is the host that has been renamed to this one, or null.
@@ -48,6 +52,7 @@ class HostWrites {
 
   // `record` is what the store is believed to hold at `revision`, where 0 means no such VM.
   void try_change(Change change, const cluster::VmRecord& record, Revision revision);
+  bool could_soon_hand_over(const cluster::VmRecord& record, const cluster::Change& change) const;
   bool apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const;
   void on_change_outcome(Change change, const store::Outcome& outcome);
   void explain_refused_append(Append append);
@@ -55,6 +60,7 @@ class HostWrites {
 
   Context& context_;
   NextOwner next_owner_;
+  HasQuorum has_quorum_;
   Time next_refusal_note_ = Time::min();
 };
 

@@ -70,7 +70,9 @@ Sessions::Sessions(Context& context, const Membership& membership, Barrier& barr
       membership_(membership),
       barrier_(barrier),
       listener_(listener),
-      writes_(context, [&listener](const cluster::VmRecord& record) { return listener.next_owner(record); }),
+      writes_(
+          context, [&listener](const cluster::VmRecord& record) { return listener.next_owner(record); },
+          [&listener] { return listener.has_quorum(); }),
       unrecorded_(context),
       flush_(context.timers, [this] { send_records(); }),
       rebalance_(context.timers, [this] { send_guests_home(); }) {

@@ -46,6 +46,8 @@ class Sessions : public Fleet::Listener {
     virtual bool checks_storage(const Host& host, const v1::HostStorage& found, uint64_t registration) = 0;
     // As HostWrites::NextOwner.
     virtual const Host* next_owner(const cluster::VmRecord& record) const = 0;
+    // As HostWrites::HasQuorum.
+    virtual bool has_quorum() const = 0;
     // As in Machines.
     virtual const Host* latest_name_of(const cluster::Machine& machine) const = 0;
     // As in rollout/holds.h.

@@ -353,11 +353,27 @@ class Steering {
                               "repair that host, or choose another")
                     .failure());
       return_to_source();
+    } else if (was_given_to_a_lost_host()) {
+      if (const Placement::Choice choice = placement_.choose(wish_to_recover(vm_, context_)); choice.is_sound()) {
+        replace_host(*migration().mutable_destination(), choice.host->name);
+        return reassign_to(*choice.host);
+      }
+      const std::string why = fmt::format("host {} was lost before it had started the VM", host);
+      fail_with(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, why).failure());
+      return_to_source();
     } else {
       return;
     }
     record().set_restarts(false);
     vm_.clear_fallback();
+  }
+
+  // A VM that a drain has shut down need not wait for a fence. An owner takes an epoch before it starts a process, and
+  // the record shows that, unless the store has lost the write. A timeline would then have begun since.
+  bool was_given_to_a_lost_host() {
+    return record().ends_epoch() != 0 && vm_.epoch_run() == 0 && !vm_.fallback().empty() &&
+           fleet_.unreachable_hosts().contains(vm_.owner()) &&
+           fleet_.is_after(record().started(), context_.store.timeline_began());
   }
 
   // So that a failed migration leaves the VM where it was. The source has kept its slot, and was never called safe to
