@@ -155,6 +155,23 @@ TEST_F(LastResortTest, WithdrawingItCallsOffTheShutdownInTheSameWrite) {
   EXPECT_EQ(drain(name).blockers(0).failure().reason(), v1::REASON_STALLED);
 }
 
+TEST_F(LastResortTest, AGuestThatObeysOnlyAfterALiveMoveIsStartedAgain) {
+  add_guest(kRestart);
+  drain_until_stuck();
+  set(kPause).value();
+  wait(5s);
+  complete("vm");
+  const std::string owner = record("vm").owner();
+  ASSERT_NE(owner, "a");
+
+  report(owner, Change::POWERED_OFF);
+  EXPECT_EQ(record("vm").power(), VmRecord::ON);
+  EXPECT_EQ(record("vm").owner(), owner);
+  EXPECT_EQ(events("VM_CRASHED"), 0);
+  report(owner, Change::POWERED_OFF);
+  EXPECT_EQ(shown().state(), v1::Vm::STOPPED);
+}
+
 TEST_F(LastResortTest, AGuestThatAnOperatorStopsMeanwhileMovesAndStaysStopped) {
   add_guest(kRestart);
   const std::string name = drain_until_stuck();
@@ -242,6 +259,23 @@ TEST_F(LastResortTest, ADryRunSaysWhichVmsWouldNeedOne) {
   EXPECT_EQ(
       call(&Api::start_rollout, "name: 'r' all_hosts: true limits { max_hosts: 1 } dry_run: true")->last_resorts_size(),
       1);
+}
+
+TEST_F(LastResortTest, ADryRunOffersNoLongPauseWhoseCopyWouldTakeTooLong) {
+  v1::VmSpec slow = vm_spec(10_MiB);
+  slow.mutable_devices(0)->set_stop_ms(400);
+  add_simulated("when_stuck: PAUSE longest_pause_ms: 5000", slow);
+  const auto is_blocked = [this](int deadline_ms, int time_limit_ms) {
+    const std::string request = fmt::format(
+        "selector {{ hosts: 'a' }} dry_run: true settings {{ deadline_ms: {} }} "
+        "limits {{ cap_bytes_per_s: 1048576 time_limit_ms: {} }}",
+        deadline_ms, time_limit_ms);
+    return call(&Api::start_drain, request)->vms_blocked() == 1;
+  };
+  EXPECT_TRUE(is_blocked(3000, 0));
+  EXPECT_FALSE(is_blocked(9000, 0));
+  EXPECT_TRUE(is_blocked(30'000, 8000));
+  EXPECT_FALSE(is_blocked(30'000, 60'000));
 }
 
 TEST_F(LastResortTest, ADryRunRemembersThatAVmDidNotConverge) {
