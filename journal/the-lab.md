@@ -30,3 +30,13 @@ The lab cannot tell such a reset from one that Baton has caused by damaging a gu
 **The runs so far**, all on a busy machine: three were spoiled, of about 25. In two, a host's Linux 6.1 took a kernel fault within 30 s of booting, and panicked with a corrupted stack two minutes later,
 so QEMU 11.1 has not ended the hosts' resets. In one, a guest booted again around the fourth of its drains: one reset in about 35 migrations by Baton, beside none in 24 by plain QEMU.
 Those numbers are too small to clear Baton, and neither cause has been found.
+
+**Once guests' memory moved from shared memory**, each of these was run once, on four cores of a busy machine:
+
+| Scenario | Result |
+| --- | --- |
+| `drains` | Passed; the guest lost 0.45 to 0.64 s to each move |
+| `from-debian-12-to-13` | Passed, so a guest has now moved from QEMU 11.1 back to 10. One pause of its six moves was undone, as too long for 10 s. Six more moves between 10 and 11.1, with no comparison, passed too |
+| `compared-memory` | Spoiled. Three moves had equal memory, and the changed page was named, but the guest reset during the last of the four attempts that were meant to fail, or as it resumed |
+| `throttle` | Failed: the guest moved unthrottled, in a pause of 1.05 s of the 3 s allowed. So the scenario no longer tests the throttle, and needs a slower link |
+| `plain-qemu` | No reset in 12 moves, beside that one in 26 attempts by Baton |
