@@ -46,7 +46,21 @@ All that is said of QEMU here was read in its source, at 10.0.2.
 
 ## What it gained
 
-One guest of 3 GiB at 100 Gbit/s, with the whole workload on 4 cores of a busy machine, and Debian 12's OpenSSL. One run each, so differences of a tenth mean little.
+On 32 idle cores, in turn, with seeds 21 to 23 and Debian 12's OpenSSL. The commit is 43cea3f4, which has compression and free page reporting too. The CPU is from `/proc/stat`, for the whole machine.
+
+| | Seconds | CPU s | Pause, ms | Target |
+| --- | --- | --- | --- | --- |
+| `one-real-guest` | 1.75, 1.62, 1.66 | 29, 30, 30 | 29.4, 31.8, 30.0 | Half of `virsh` in both: met, at 0.41 and 0.45 at worst. A pause of 30 ms: missed in one run |
+| `virsh`, 16 channels; no other number was tried | 4.29, 4.32, 4.56 | 68, 74, 74 | 305, 278, 247 | |
+| At 25 Gbit/s and 2 ms | 3.34, 3.33, 3.28 | 37, 41, 43 | 35, 35, 32 | 1.2 times the floor: missed, at 1.30 to 1.32 |
+| `real-guests` | 16.1, 15.2, 15.1 | 229, 225, 222 | Median 43, 44, 46 | No slower: met. Its clients wait no longer: missed |
+| The same at 76e21036 | 17.2, 17.4, 17.5 | 233, 236, 240 | Median 30, 35, 32 | |
+
+The first run of `real-guests` had 71 s of its processors stolen. **Its median pause is 12 ms longer, and its median blackout 19 ms.** The causes were not separated. There are three suspects.
+QEMU loads its devices only after `Finish`, where it used to load them as they came. New guests have one more PCI device, the balloon. And the destination's QEMU now maps each page only as the guest touches it.
+Under a load of 115 to 170 on the same number of cores, that drain was also slower than at 76e21036: 22.2 and 20.5 s, against 18.9 and 18.8.
+
+Two later changes were measured apart. That was one guest of 3 GiB at 100 Gbit/s, with the whole workload on 4 cores of a busy machine, and Debian 12's OpenSSL. One run each, so differences of a tenth mean little.
 
 | | CPU s a GiB | Samples in the agents' channels | In both `baton-qemu` | Of those, copying pages to hash them |
 | --- | --- | --- | --- | --- |
