@@ -60,6 +60,9 @@ too cautious would otherwise restart VMs that could have moved.
   only shortens a fitting pause asked for one, each such hold counts as unused, and the rests between them grew to 4 s. The pause then waited out a rest, during which the
   estimate of QEMU's stream grew until it called for another round. Such rounds now go without a reservation, and only if they leave time for the pause.
   In the simulator, the first rule alone took a long pause's migration from 33.1 s to 30.7 s, which is its time on the link.
+- **Open:** with a process of 0.3.0 that pause now begins, and then overruns. One that was predicted at 4.9 s took 8.6 s. The likely cause is that QEMU finishes its pass
+  and then sends all that the guest has rewritten since it began, while `DirtyEstimate` cannot measure a rate of writing above the link's. No fix was tried. Counting
+  the stream twice would refuse pauses that fit, for guests that only just outwrite their link.
 - A shutdown that ended just after a controller's start was recorded as a start on the old host, since no VM changes hands until the voters have attended. The guest was then
   shut down again. The write now waits for them, unless too few are up. Handing over at once was the other option, but the VM would stay down for as long as they were away.
 - A VM that was handed to a host that had just died stayed down until a fence. A host that has taken no epoch has started nothing, so the planner takes the VM back.
