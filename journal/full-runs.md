@@ -11,6 +11,10 @@ A test that fails even once is a bug, so each full run of `.ci/run` is listed he
 | | | Mutant `adoption_leaves_the_journal_empty` | The trial read the inputs of a VM that had not started again, and crashed. It now waits for the VM |
 | | | clang-tidy | Two needless `const`s |
 | 812139a9 | Shared with the sanitizers' builds, at a load of 80 | `taken-over-host-sends-a-vm-that-has-left`, on GlusterFS | By chance. The server went down before the hosts had recorded its storage, and stayed down for 9 s. The first VM was then given another host than the script meant. The rig now waits for those records; an outage that long could perhaps still do it |
+| 2fcb2009 | By itself | `waiting-guests-keep-the-storage-too-busy-to-pause` | The product: [pauses crowded each other](storage-in-a-pause.md#pauses-still-crowded-each-other) at the storage |
+| 9f943a63 | Shared with builds and other tests | `Simulator.LastResortsKeepEveryPromise…`, seed 210 | The simulator's owners did not lift a cordon that a restore had brought back |
+| | | `test_a_host_keeps_up_a_link_of_either_version` | The product: it offered compression to a peer of version 2 |
+| | | `capped-drain-opens-more-than-its-cap-can-pause` | The product, by chance: [a VM was overtaken at the cap](bugs/cap-starves-an-unmeasured-path.md) |
 
 ## Failures outside full runs
 

@@ -19,10 +19,11 @@ bool bandwidth_is_scarce(const Flow& flow) {
 }
 
 // A measurement takes some milliseconds of the link's time, and a cap far below the link's rate spreads those out.
+// Until then the pause's rate is a guess, which is low for a path that has carried little.
 bool cap_delays_measuring(const Situation& situation, const Demand& demand) {
   const Flow& flow = situation.flow;
   return flow.has_reservation && demand.hold == Hold::kMeasure && !flow.reservation_measured &&
-         flow.constraint == Constraint::kCap && situation.could_fit();
+         flow.constraint == Constraint::kCap && situation.could_fit(std::max(flow.pause_rate, flow.best_rate));
 }
 
 }  // namespace

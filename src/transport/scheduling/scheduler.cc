@@ -309,8 +309,21 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   }
   const migration::Demand& own = entry->outflow.demand();
   flow.room_to_pause = load.has_room(own.pause_transfer, own.pause_budget, tuning_.slack);
-  flow.largest_pause = cap_.largest_pause(now);
+  flow.largest_pause = largest_pause(now, *entry);
   return flow;
+}
+
+// After a large pause the host owes its cap for seconds, and no reservation is asked for meanwhile. So an attempt that
+// needs none gives earlier ones the time to ask, and to measure. Otherwise it would overtake them at every turn.
+std::optional<Bytes> Scheduler::largest_pause(Time now, const Entry& entry) const {
+  if (!cap_.rate().known() || entry.outflow.demand().reservation_ticket != 0) return cap_.largest_pause(now);
+  for (const auto& earlier : entries_) {
+    if (earlier.get() == &entry) break;
+    const migration::Demand& demand = earlier->outflow.demand();
+    if (demand.reservation_ticket != 0 && demand.hold == Hold::kMeasure && demand.measures_past_cap)
+      return cap_.largest_small_pause();
+  }
+  return cap_.largest_pause(entries_.front().get() == &entry ? now : now - 2 * tuning_.tick);
 }
 
 Time Scheduler::pump(Time now, bool controller_listens, Duration lateness) {

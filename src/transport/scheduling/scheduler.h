@@ -86,6 +86,7 @@ class Scheduler {
   void prepare(Time now, const Claim& claim, size_t routes);
   void serve(Time now, const Claim& claim);
   Time bulk_allowed_at() const { return std::max(cap_.open_at(), pace().known() ? paced_until_ : Time{}); }
+  std::optional<Bytes> largest_pause(Time now, const Entry& entry) const;
   void pad(Time now, Entry& entry, Channel channel, Bytes bytes);
   void send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk, Compressed payload = {});
   Rate share() const { return {static_cast<double>(allowance_.share_bytes_per_s())}; }

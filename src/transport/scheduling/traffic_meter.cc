@@ -46,12 +46,16 @@ void Cap::set(Time now, Rate rate) {
   rate_ = rate;
 }
 
+Bytes Cap::largest_small_pause() const {
+  return rate_.in(kLargePause);
+}
+
 bool Cap::is_large(Bytes pause) const {
-  return rate_.known() && pause > rate_.in(kLargePause);
+  return rate_.known() && pause > largest_small_pause();
 }
 
 std::optional<Bytes> Cap::largest_pause(Time now) const {
-  return paid_at_ > std::max(now, paid_at_half_rate_) ? std::optional{rate_.in(kLargePause)} : std::nullopt;
+  return paid_at_ > std::max(now, paid_at_half_rate_) ? std::optional{largest_small_pause()} : std::nullopt;
 }
 
 void Cap::on_sent(Time now, Bytes bytes, bool in_large_pause) {

@@ -45,6 +45,7 @@ class Cap {
   bool is_large(Bytes pause) const;
   // Nothing if a pause of any size may begin.
   std::optional<Bytes> largest_pause(Time now) const;
+  Bytes largest_small_pause() const;
   void on_sent(Time now, Bytes bytes, bool in_large_pause);
   Time open_at() const { return std::min(paid_at_, paid_at_half_rate_); }
 
