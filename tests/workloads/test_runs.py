@@ -84,6 +84,15 @@ def test_the_longest_names_and_limits_work(start, tmp_path):
     assert [event["host"] for event in events_in(tmp_path / "out") if event["ev"] == "audit"] == [f"{new}-0"]
 
 
+def test_a_vm_that_a_drain_restarts_is_recorded_as_shut_down_before_it_runs_again(start, tmp_path):
+    stuck = "when_stuck='restart', expect='abort', reasons=['pause_budget'], devices=[{resume_ms=350}]"
+    finish(start(SMOKE, "--set", f"vms=[{{group='vm', on='old', {stuck}}}]"))
+    told = [
+        (each["ev"], each["host"][:3]) for each in events_in(tmp_path / "out") if each["ev"] in ("run", "shut_down")
+    ]
+    assert told == [("run", "old"), ("shut_down", "old"), ("run", "new")]
+
+
 def test_an_unmet_expectation_exits_1(start, tmp_path):
     assert start(SMOKE, "--set", "vms.plain.expect=abort", "tls=false").wait() == 1
     (violation,) = summary_in(tmp_path / "out")["violations"]

@@ -181,7 +181,8 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
     journal_is_old_ = false;
   }
   if (process_ != Process::kDying) actions.note("process_lost", trouble_);
-  if (process_ == Process::kDying && owns() && is_asked_to_shut_down(record())) actions.note("shut_down");
+  if (process_ == Process::kDying && host_.name.is(record().owner()) && is_asked_to_shut_down(record()))
+    actions.note("shut_down");
   lose_attempt(actions);
   // One death without a word may be chance, so only the next is backed off from.
   if (process_ == Process::kSilent && newest_epoch_started_ != 0 && trouble_.empty()) {
