@@ -51,7 +51,7 @@ their last VMs had their orders within 3.6 s. Once its neighbours are done, such
 
 ## What stands in the way
 
-- **The start costs 1.1 to 1.5 s in its first two seconds alone**, of the 4 s by which the two quiet runs miss the limit. Orders take 2.7 s or more to reach the sources, while 2,000 processes start and at most a tenth of the cores' time is idle.
+- **The start costs 1.1 to 1.5 s in its first two seconds alone**, of the 4 s by which the two quiet runs miss the limit. The last order takes 2.7 s or more to reach its source, while 2,000 processes start and at most a tenth of the cores' time is idle.
 - **In the middle the agents wait for a core four times as long as they compute.** A host has [only 100 KB in flight](a-drains-processor-time.md#the-roofline), so a late wake-up should leave the uplink idle. The runs fit
   that, since the uplinks' use falls as that wait grows, but no run has isolated it. The remedy is less work for each host: fewer wake-ups, and a cheaper start of a destination.
 - **The tail is 3 to 5% of the drain.** Giving a heavy host more of its rack's uplink from the start would shorten it.
