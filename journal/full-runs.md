@@ -15,6 +15,7 @@ A test that fails even once is a bug, so each full run of `.ci/run` is listed he
 | 9f943a63 | Shared with builds and other tests | `Simulator.LastResortsKeepEveryPromise…`, seed 210 | The simulator's owners did not lift a cordon that a restore had brought back |
 | | | `test_a_host_keeps_up_a_link_of_either_version` | The product: it offered compression to a peer of version 2 |
 | | | `capped-drain-opens-more-than-its-cap-can-pause` | The product, by chance: [a VM was overtaken at the cap](bugs/cap-starves-an-unmeasured-path.md) |
+| 504bc1bd | By itself, but for the end of the run before it | None | |
 
 ## Failures outside full runs
 
