@@ -49,11 +49,17 @@ Bytes Path::least_chunk() const {
   return std::clamp(in_the_queue, tuning_.smallest_chunk, cheap);
 }
 
+bool Path::suits_one_chunk() const {
+  return service_.whole_packets && service_.channels == 1 && meter_.settled() && window() <= tuning_.whole_packet * 2;
+}
+
 std::optional<Path::Room> Path::room(Time now, bool paused) const {
   // One chunk crosses while the answer to the last comes back; and a chunk is a burst, which must fit the short queue.
   const Bytes window = this->window();
   const Bytes burst = Rate::of(window, planned_trip()).in(short_queue() * 2 / 3);
   Bytes wanted = std::max(std::min(window / (2 * service_.channels), burst), least_chunk());
+  // Each chunk wakes both hosts, which costs more than its bytes do. Neither reason holds for one sender among many.
+  if (service_.others_fill_gaps && !paused && suits_one_chunk()) wanted = std::max(wanted, window);
   if (service_.cap.known())
     wanted = std::min(wanted, std::max(service_.cap.in(kMostAheadOfACap), tuning_.smallest_chunk));
   // A pause lasts until its busiest thread has finished.

@@ -66,6 +66,8 @@ class Path {
     Bytes pause_size;
     // Packets are being lost, and each takes a long round trip to repair.
     bool awaits_repairs = false;
+    // Other hosts keep the bottleneck busy, so it does not idle while this one waits for an answer.
+    bool others_fill_gaps = false;
   };
 
   // Where the next chunk should go, and how large it may be.
@@ -84,6 +86,8 @@ class Path {
   bool uses_only_workers() const { return service_.only_workers; }
   Duration planned_trip() const;
   Bytes window() const;
+  // Its window is so small that two chunks would cost much more than one.
+  bool suits_one_chunk() const;
   // A paused VM does not wait for the window.
   std::optional<Room> room(Time now, bool paused) const;
   // For how long the link would stay busy without another chunk, and still have half of its short queue.

@@ -21,6 +21,22 @@ void Pinger::on_pong(Time now, LinkId link, Time pinged_at, const peer::Ping& po
   Path& path = route.path;
   path.on_pong(now - pinged_at, pong.has_answered_at() ? route.return_queue.on_answer(now, pong.answered_at()) : 0s);
   route.distance = std::min(route.distance, now - pinged_at);
+  if (link != probed_link_ || pinged_at != probed_at_) return;
+  const Duration queue = now - pinged_at - path.idle_trip() - path.return_queue();
+  others_queue_ = (others_queue(now) + std::clamp(queue, Duration::zero(), path.short_queue())) / 2;
+  probe_answered_at_ = now;
+}
+
+void Pinger::probe_others_queue(Time now, LinkId link) {
+  const auto is_clear = [](const auto& each) { return each.second.path.in_flight().none(); };
+  if (now < probed_at_ + tuning_.ping_every || !std::ranges::all_of(routes_, is_clear)) return;
+  probed_link_ = link;
+  probed_at_ = now;
+  ping(now, link);
+}
+
+Duration Pinger::others_queue(Time now) const {
+  return now - probe_answered_at_ < 2 * tuning_.ping_every ? others_queue_ : Duration{};
 }
 
 // A queue that TCP keeps is short only just after it has backed off, and the usual pings are too rare to catch that.

@@ -16,6 +16,10 @@ class Pinger {
   Time ping_every(Time now, const Entry& entry, Duration period);
   Time advance(Time now) { return std::min({watch_queues(now), watch_destinations(now)}); }
   void on_pong(Time now, LinkId link, Time pinged_at, const peer::Ping& pong);
+  // Call before sending chunks. A ping that leaves while the host has none in flight meets only other senders' queue.
+  void probe_others_queue(Time now, LinkId link);
+  // As such pings have lately found it, or else 0.
+  Duration others_queue(Time now) const;
   static bool is_held_up(const Entry& entry) { return entry.questions >= kQuestionsToHoldUp; }
 
  private:
@@ -32,6 +36,11 @@ class Pinger {
   Routes& routes_;
   const Entries& entries_;
   std::vector<VmName>& stirred_;
+  // The last such ping, and when one was last answered.
+  LinkId probed_link_;
+  Time probed_at_{};
+  Time probe_answered_at_{};
+  Duration others_queue_{};
 };
 
 }  // namespace baton::transport

@@ -519,7 +519,9 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
               .whole_packets = !contention_.shares_its_link(),
               .only_workers = fast,
               .pause_size = entry.outflow.demand().pause_size,
-              .awaits_repairs = is_long && contention_.lossy()});
+              .awaits_repairs = is_long && contention_.lossy(),
+              .others_fill_gaps = !contention_.lossy() && pinger_.others_queue(now) >= kNoQueue * tuning_.slack});
+  if (!paused && path.suits_one_chunk()) pinger_.probe_others_queue(now, entry.link);
   const Duration met = std::chrono::floor<std::chrono::milliseconds>(path.round_trip());
   peers_.set_options(entry.link, {.paused = paused,
                                   .paced = contention_.lossy() || for_threads < kManyThreads,
