@@ -22,7 +22,8 @@ void wait_for_jobs(boost::asio::thread_pool& worker) {
 }
 
 void remove_checkpoints(const CheckpointFiles& files) {
-  Disk disk;
+  // Starting a process for each VM that leaves would cost more than its files do.
+  thread_local Disk disk;
   disk.with_lock(files.whole, [&] {
     disk.remove(files.whole);
     disk.remove(files.partial);

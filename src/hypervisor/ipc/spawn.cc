@@ -14,15 +14,18 @@ namespace {
 
 class FileActions {
  public:
-  explicit FileActions(const std::vector<int>& descriptors) {
+  explicit FileActions(std::vector<int> descriptors) {
     const int end = kChannelFd + static_cast<int>(descriptors.size());
-    // Copies above the range, so that placing one descriptor cannot overwrite another.
-    for (const int descriptor : descriptors) {
-      if (!copies_.emplace_back(::fcntl(descriptor, F_DUPFD_CLOEXEC, end))) throw_system_error("out of descriptors");
+    // One that lies within the range is copied above it, so that placing another cannot overwrite it. The others are
+    // not, since each close of a file with locks makes the kernel walk all of them (client/process_locks.h).
+    for (int& descriptor : descriptors) {
+      if (descriptor >= end) continue;
+      descriptor = copies_.emplace_back(::fcntl(descriptor, F_DUPFD_CLOEXEC, end)).get();
+      if (descriptor < 0) throw_system_error("out of descriptors");
     }
     ::posix_spawn_file_actions_init(&actions_);
     int place = kChannelFd;
-    for (const Descriptor& copy : copies_) ::posix_spawn_file_actions_adddup2(&actions_, copy.get(), place++);
+    for (const int descriptor : descriptors) ::posix_spawn_file_actions_adddup2(&actions_, descriptor, place++);
     ::posix_spawn_file_actions_addclosefrom_np(&actions_, end);
     ::posix_spawn_file_actions_addopen(&actions_, STDIN_FILENO, "/dev/null", O_RDWR, 0);
     ::posix_spawn_file_actions_adddup2(&actions_, STDIN_FILENO, STDOUT_FILENO);
