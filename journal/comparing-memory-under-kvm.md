@@ -28,3 +28,12 @@ is alone in its group is found from those two, and the rest are counted. The str
 to blame, and the advice is to suspect the source's dirty tracking. Each page is now hashed twice; what that adds to the pause was not measured.
 
 **Tests.** `tests/lab/incidents/compare-memory-fails-under-kvm.py` and `scenarios/compared-memory.py` under KVM; `MissedWrite`, `MemoryDigest` and `HeldEnd` in `tests/qemu`.
+
+## Who is to blame, and how long it takes
+
+Once pages went apart from the stream, the source hashed each before its agent sent it. An untracked write between the two reached the destination, whose hashes then differed, and that was reported as damage on the
+way. The summary now uses the same hash of a page as the running digest, so its sums add up to what that digest should be. If they do not, the write was on the source. Without the flag the two
+causes cannot be told apart, and the message names both (`WriteBeforeSending`).
+
+The comparison was also missing from the predicted pause: a guest of 128 MiB was predicted 31 ms and took 95. A constant rate would be wrong by a factor of ten between a host and an emulated one, and holes read faster than
+data. So each attempt times 8 MiB from across the guest's memory, and counts that rate for both hosts (`RealGuest.ComparingItsMemoryCountsInItsPause`).

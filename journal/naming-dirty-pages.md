@@ -78,5 +78,16 @@ of a guest that also had network traffic, with 96 undone pauses, 15 broken links
 
 - Most hosts give it no huge pages as it is touched. A thread collapses each 2 MiB once seven eighths of it are in use.
 - KSM does not merge it.
-- QEMU's own stream reads every page, on both hosts, and a read allocates shared memory. So in a move to or from 0.3.0 the newer host allocates the guest's whole memory, which it had to have free anyway.
-  A guest that has arrived so gives the zeros back with its next move.
+- QEMU's own stream reads every page, on both hosts, and a read allocates shared memory. So in a move to or from 0.3.0 the newer host allocated the guest's whole memory.
+
+## Giving back what QEMU only reads
+
+| Option | Why not |
+| --- | --- |
+| Punch holes where pages are zero | It loses a write that comes between the look and the punch. Only a pause has no writer, and it has no time |
+| Drop the records of zero pages from the stream | It needs a parser of QEMU's stream, and helps only a destination |
+| `process_madvise` from `baton-qemu` | It needs `CAP_SYS_NICE`, which the packaged agent lacks |
+| **`MADV_PAGEOUT`, from a thread of the library** | Chosen |
+
+A hole that has only been read is a clean page, and reclaim drops it without swap; a written one stays. In a trial, 256 MiB were read and one byte written, and 4 KiB were left after 62 ms.
+So there is no race to get right. A few pages that are still in another processor's LRU batch are missed. The cost is one more copy of each page that arrives in such a stream.

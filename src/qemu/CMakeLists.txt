@@ -15,7 +15,7 @@ baton_library(baton_vfio
   USES baton_qemu_settings baton_vm_link absl::strings xxhash)
 
 # It is loaded into QEMU, which has neither a C++ runtime nor a sanitizer's. baton-qemu carries it within itself.
-add_library(baton_shim MODULE shim/shim.cc)
+add_library(baton_shim MODULE shim/reclaim.cc shim/shim.cc)
 target_include_directories(baton_shim PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(baton_shim PRIVATE -fno-sanitize=all -fno-exceptions -fvisibility=hidden)
 target_link_options(baton_shim PRIVATE -fno-sanitize=all -s)
@@ -25,13 +25,13 @@ set_source_files_properties(shim/shim_link.cc PROPERTIES OBJECT_DEPENDS ${shim_f
 
 baton_library(baton_qemu_pages
   SOURCES pages/allocator.cc pages/arriving_pages.cc pages/frame_reader.cc pages/huge_pages.cc pages/leaving_pages.cc
-          pages/page_hashes.cc pages/splitter.cc
+          pages/page_hashes.cc pages/splitter.cc pages/zero_reclaimer.cc
   USES baton_handover baton_vm_link xxhash)
 
 baton_library(baton_qemu
   SOURCES cache_mode.cc device_port.cc dirty_estimate.cc name_check.cc power_off_note.cc receiver.cc
           sender.cc vm_loop.cc whole_vm.cc
-          claims/claim_watch.cc comparison/incoming_socket.cc comparison/memory_digest.cc
+          claims/claim_watch.cc comparison/incoming_socket.cc comparison/memory_digest.cc comparison/verdict.cc
           disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/formats.cc disk/sync_relay.cc
           machine/command_line.cc machine/console.cc machine/disks.cc machine/halt_watch.cc
           machine/heard_errors.cc machine/image_users.cc

@@ -69,6 +69,7 @@ std::optional<vm::Loading> Receiver::on_wake() {
 
 size_t Receiver::take(std::span<const std::byte> bytes) {
   if (stream_.offset() == 0 && guest_layout_ && ArrivingPages::begins(bytes.front())) pages_.emplace(*guest_layout_);
+  if (stream_.offset() == 0 && !pages_) machine_.on_memory_in_stream();
   if (!pages_) return socket_.write(bytes);
   pages_->add(bytes);
   return bytes.size();
@@ -108,15 +109,9 @@ void Receiver::finish(const peer::Finish& finish) {
   landed_ = std::max(landed_, *finish.stream_ends().rbegin());
 }
 
-void Receiver::require_same_memory() const {
-  const std::string pages = memory_digest_.differences_from(sources_memory_);
-  if (pages.empty()) return;
-  if (stream_.digest() != sources_memory_.stream_digest() || (pages_ && pages_->digest() != sources_pages_digest_)) {
-    throw handover::CorruptState("the guest's memory was damaged on its way here, in " + pages);
-  }
-  throw handover::CorruptState(
-      "all that QEMU sent has arrived intact, and yet the guest's memory differs from the source's in " + pages,
-      "suspect a write that the source's QEMU or kernel did not track, and move no guest with those versions");
+std::optional<PagesDigests> Receiver::pages_digests() const {
+  if (!pages_) return std::nullopt;
+  return PagesDigests{.named = sources_pages_digest_, .landed = pages_->digest()};
 }
 
 // No page can land any more. True once QEMU has been given the devices' state.
@@ -124,9 +119,7 @@ bool Receiver::release_devices() {
   if (has_released_devices_) return true;
   if (stream_.offset() < landed_ || !pages_->hash_some()) return false;
   // A comparison goes on, to name the pages.
-  if (pages_->digest() != sources_pages_digest_ && machine_.memory_to_compare() < 0) {
-    throw handover::CorruptState("the guest's memory was damaged on its way here");
-  }
+  if (machine_.memory_to_compare() < 0) require_same_pages(pages_digests().value());
   pages_->on_all_landed();
   feed_qemu();
   return has_released_devices_ = true;
@@ -139,7 +132,9 @@ std::optional<peer::Seal> Receiver::digest() {
   if (!memory) return std::nullopt;
   socket_.release();
   if (machine_.migration() != "completed") return std::nullopt;
-  require_same_memory();
+  if (machine_.memory_to_compare() >= 0) {
+    require_same_memory(memory_digest_, sources_memory_, stream_.digest(), pages_digests());
+  }
   if (!std::exchange(has_restored_disks_, true)) restore_cache_modes(machine_.disks(), machine_.monitor());
   if (!machine_.monitor().idle()) return std::nullopt;
   if (!std::ranges::all_of(machine_.nics(), &Nic::forwards)) {

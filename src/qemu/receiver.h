@@ -4,7 +4,7 @@
 
 #include "hypervisor/handover/backend.h"
 #include "qemu/comparison/incoming_socket.h"
-#include "qemu/comparison/memory_digest.h"
+#include "qemu/comparison/verdict.h"
 #include "qemu/machine/machine.h"
 #include "qemu/pages/arriving_pages.h"
 #include "qemu/stream.h"
@@ -35,7 +35,7 @@ class Receiver final : public handover::Receiver {
   size_t take(std::span<const std::byte> bytes);
   void feed_qemu();
   bool release_devices();
-  void require_same_memory() const;
+  std::optional<PagesDigests> pages_digests() const;
 
   const uint32_t number_;
   Stream stream_;

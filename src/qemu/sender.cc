@@ -29,10 +29,6 @@ constexpr Bytes kMachineState = 384_KiB;
 // digest instead, so QEMU is told here, and no return path crosses the network.
 constexpr std::array<uint8_t, 8> kLoaded{0, 1, 0, 4, 0, 0, 0, 0};
 
-bool is_over(const std::string& status) {
-  return status == "completed" || status == "cancelled" || status == "failed";
-}
-
 // QEMU would otherwise fetch them from KVM after it has last read the dirty log. If a vCPU's thread is preempted as it
 // does, KVM notes that in the guest's record of stolen time. That write is harmless to lose, but fails a comparison, as
 // it does the digest if it comes between the hashing of that page and its sending.
@@ -85,7 +81,7 @@ void Sender::on_wake() {
   receive_unasked();
   saved_ = {};
   if (has_begun_ && std::exchange(owes_cancel_, false)) machine_.monitor().post({.name = "migrate_cancel"});
-  if (!is_over(machine_.migration())) return;
+  if (!machine_.has_migration_ended()) return;
   machine_.shim().withdraw();
   if (!socket_) mode_ = Mode::kIdle;
 }
@@ -180,6 +176,8 @@ void Sender::start_streams() {
   images_ = {};
   name_check_.emplace(machine_.images());
   stream_.emplace(shared_);
+  // The destination begins once the source has ended, and is taken to be as fast.
+  time_to_compare_ = 2 * MemoryDigest::time_for(machine_.memory_to_compare(), machine_.spec().memory_bytes());
   machine_.halts().read_firmware_log(machine_.monitor());
   if (destination_takes_pages_ && can_name_pages_ && shares_memory(machine_.spec().qemu()) &&
       machine_.shim().is_loaded()) {
@@ -187,6 +185,7 @@ void Sender::start_streams() {
   } else {
     Descriptor far_end;
     std::tie(socket_, far_end) = hypervisor::socket_pair();
+    machine_.on_memory_in_stream();
     machine_.migrate("migrate", far_end);
   }
   has_begun_ = !pages_;
@@ -412,7 +411,8 @@ std::optional<vm::Stopped> Sender::saved() {
 }
 
 Duration Sender::time_to_load() const {
-  return qemu::time_to_load(machine_.spec().qemu(), std::string_view(machine_.accelerator()) == kEmulation);
+  const bool emulated = std::string_view(machine_.accelerator()) == kEmulation;
+  return qemu::time_to_load(machine_.spec().qemu(), emulated) + time_to_compare_;
 }
 
 vm::DeviceStatus& Sender::report() {

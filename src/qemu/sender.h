@@ -105,6 +105,7 @@ class Sender final : public handover::Sender {
   // It has each page twice at most.
   ByteQueue saved_;
   MemoryDigest memory_digest_;
+  Duration time_to_compare_{};
   vm::Devices statuses_;
 
   bool destination_takes_pages_ = false;

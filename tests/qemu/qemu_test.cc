@@ -203,6 +203,24 @@ TEST_F(RealGuest, ManyVcpusCountInItsPause) {
   EXPECT_GT(from_us(begin().status(0).stop_us()), 20ms);
 }
 
+TEST_F(RealGuest, ComparingItsMemoryCountsInItsPause) {
+  spec.set_memory_bytes((2_GiB).count());
+  spec.mutable_qemu()->set_compare_memory(true);
+  // No core reads and hashes 40 GB a second, and both hosts do it in turn.
+  EXPECT_GT(from_us(begin().status(0).stop_us()), 100ms);
+}
+
+TEST_F(RealGuest, UntouchedMemoryThatQemuHasReadForItsStreamIsGivenBackOnBothHosts) {
+  spec.set_memory_bytes((512_MiB).count());
+  Mover mover = begin();
+  const peer::Seal seal = mover.prepare();
+  world.run_until([&] { return source.allocated_memory() < 64_MiB; });
+  mover.give_up(seal);
+  mover.grant(seal);
+  world.run_until([&] { return destination.allocated_memory() < 64_MiB; });
+  EXPECT_TRUE(destination.matches_reference(spec));
+}
+
 TEST_F(RealGuest, ASpecCanNameOnlyAnImageOfTheHosts) {
   std::filesystem::create_symlink(BATON_TEST_GUEST, world.folder / "images/link");
   const std::pair<const char*, const char*> refusals[] = {{"missing", "there is no image"},
@@ -353,6 +371,47 @@ TEST_F(ByPages, AWriteThatQemuMissedIsFoundByTheFullComparison) {
   mover.send_rest(mover.stop_copy());
   EXPECT_THAT(destination.await(Event::kFailed).failed(),
               HasSubstr("differs from the source's in the page at 0x1400000"));
+}
+
+// The guest leaves this page alone. It has been hashed, and is written before it is sent.
+class WriteBeforeSending : public ByPages {
+ protected:
+  Event failure() {
+    source.start(spec);
+    source.write_behind_qemus_back(20_MiB);
+    Mover mover = retry(1);
+    source.send(1, "query {}");
+    while (source.await(Event::kDevices).devices().devices(0).read()) continue;
+    source.write_behind_qemus_back(20_MiB + 1_KiB);
+    mover.pause();
+    mover.send_rest(mover.stop_copy());
+    return destination.await(Event::kFailed);
+  }
+};
+
+TEST_F(WriteBeforeSending, IsBlamedOnTheSourceByTheFullComparison) {
+  spec.mutable_qemu()->set_compare_memory(true);
+  const Event event = failure();
+  EXPECT_TRUE(event.corrupt());
+  EXPECT_EQ(event.failed(), "the guest's memory was written on the source without QEMU's tracking it");
+}
+
+TEST_F(WriteBeforeSending, IsOtherwiseNamedAsOneOfTwoCauses) {
+  const Event event = failure();
+  EXPECT_THAT(event.failed(), HasSubstr("without QEMU's tracking it"));
+  EXPECT_THAT(event.remedy(), HasSubstr("--compare-memory"));
+}
+
+TEST_F(ByPages, TheFullComparisonBlamesThePathForAFlippedBit) {
+  spec.mutable_qemu()->set_compare_memory(true);
+  source.start(spec);
+  ASSERT_TRUE(source.matches_reference(spec));
+  Mover mover = retry(1);
+  mover.pause();
+  const vm::Stopped stopped = mover.stop_copy();
+  mover.corrupt_next_chunk(4000);
+  mover.send_rest(stopped);
+  EXPECT_THAT(destination.await(Event::kFailed).failed(), HasSubstr("damaged on its way here, in the page at"));
 }
 
 TEST_F(ByPages, AttemptsThatEndAtOnceLeaveQemuAbleToMigrate) {

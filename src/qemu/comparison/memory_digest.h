@@ -13,12 +13,16 @@
 #include <span>
 #include <string>
 
+#include "base/units.h"
 #include "baton/vm.pb.h"
 
 namespace baton::qemu {
 
 class MemoryDigest {
  public:
+  // How long it would take, by timing a sample of that memory. Throws std::system_error, as advance() does.
+  static Duration time_for(int memory, uint64_t size);
+
   // Hashes some more, and returns the digest once it has all. That is 0 if the descriptor is -1.
   std::optional<uint64_t> advance(int memory, uint64_t size);
   bool under_way() const { return offset_ > 0 && !done_; }
@@ -29,6 +33,7 @@ class MemoryDigest {
   std::string differences_from(const vm::MemorySummary& other) const;
 
  private:
+  void read_next(int memory, uint64_t size);
   void add_to_summary(std::span<const std::byte> pages);
 
   off_t offset_ = 0;
@@ -36,5 +41,8 @@ class MemoryDigest {
   vm::MemorySummary summary_;
   bool done_ = false;
 };
+
+// What PageHashes::digest() is for that memory, if it has been told of every write.
+uint64_t pages_digest_of(const vm::MemorySummary& summary);
 
 }  // namespace baton::qemu

@@ -315,6 +315,7 @@ void Machine::prepare_migration(bool names_pages) {
 void Machine::on_migration_refused(const std::string& why) {
   log::warning("qemu_will_not_migrate", {{"vm", arguments_.vm.value}, {"detail", why}});
   migration_ = "failed";
+  zeros_.set_reading(false);
   monitor_.post({.name = "closefd", .arguments = {{"fdname", "stream"}}, .on_error = [](const std::string&) {}});
 }
 
@@ -355,6 +356,7 @@ bool Machine::is_parked() const {
 
 void Machine::on_event(const std::string& name, const nlohmann::json& data) {
   if (name == "MIGRATION") migration_ = data.at("status");
+  if (name == "MIGRATION" && has_migration_ended()) zeros_.set_reading(false);
   if (name == "SHUTDOWN") powered_off_ = data.at("guest");
   if (name == "BLOCK_IMAGE_CORRUPTED") has_corrupt_disk_ |= data.value("fatal", false);
   if (name == "BLOCK_IO_ERROR") heard_errors_.on_failure();

@@ -83,11 +83,16 @@ class Machine {
   void migrate(const std::string& command, const Descriptor& socket);
   // Begins a migration in which QEMU only names the pages of the guest's memory, on the sockets that shim() offers.
   void migrate_naming_pages();
+  // QEMU reads all of the guest's memory from now until its migration has ended.
+  void on_memory_in_stream() { zeros_.set_reading(shim_.is_loaded()); }
   bool is_stopping() const { return stopping_; }
   // Lets a migration that is at pre-switchover deactivate the disks and go on.
   void continue_migration();
   // QEMU's MigrationStatus, since then.
   const std::string& migration() const { return migration_; }
+  bool has_migration_ended() const {
+    return migration_ == "completed" || migration_ == "cancelled" || migration_ == "failed";
+  }
   // How often it has read the dirty log since then, and when it last did. Each time begins a pass over the memory.
   uint64_t passes() const { return passes_; }
   Time pass_began() const { return pass_began_; }
@@ -124,12 +129,13 @@ class Machine {
   std::vector<Nic> nics_;
   Arrival arrival_;
   std::shared_ptr<const hypervisor::MemoryFile> memory_;
-  HugePages huge_pages_{*memory_};
   ShimLink shim_;
   Images images_;
   Disks disks_;
   vfio::Assignment vfio_;
   Process process_;
+  ZeroReclaimer zeros_{*memory_, process_.pid(), shim_.reclaim_socket()};
+  HugePages huge_pages_{*memory_, zeros_};
   Monitor monitor_;
   SyncRelay syncs_;
   HeardErrors heard_errors_{disks_, monitor_, syncs_};

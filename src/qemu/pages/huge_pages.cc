@@ -34,6 +34,7 @@ void HugePages::work(const std::stop_token& stop) const {
   std::unique_lock lock(mutex);
   Bytes allocated;
   for (Duration rest = kLookEvery; !never.wait_for(lock, stop, rest, [&] { return stop.stop_requested(); });) {
+    if (zeros_.is_at_work()) continue;
     const Bytes before = std::exchange(allocated, memory_.allocated());
     rest = allocated != before || rest == kRestAfterRefusal ? sweep(stop) : kLookEvery;
   }
@@ -45,6 +46,7 @@ Duration HugePages::sweep(const std::stop_token& stop) const {
   constexpr Duration kLeastTimeToCopy = 50us;
   Duration looked{};
   for (uint64_t offset = 0; offset + kHuge <= memory_.size().count() && !stop.stop_requested(); offset += kHuge) {
+    if (zeros_.is_at_work()) break;
     const Time began = Time::clock::now();
     if (memory_.resident_pages(offset, kHuge) >= kMostlyTouched && !memory_.collapse(offset, kHuge) &&
         (errno == ENOMEM || errno == EBUSY)) {

@@ -5,12 +5,13 @@
 #include <thread>
 
 #include "hypervisor/ipc/memory_file.h"
+#include "qemu/pages/zero_reclaimer.h"
 
 namespace baton::qemu {
 
 class HugePages {
  public:
-  explicit HugePages(const hypervisor::MemoryFile& memory) : memory_(memory) {}
+  HugePages(const hypervisor::MemoryFile& memory, const ZeroReclaimer& zeros) : memory_(memory), zeros_(zeros) {}
 
   // From now on a thread of its own collapses each huge page's worth that the guest has mostly touched.
   void start();
@@ -20,6 +21,7 @@ class HugePages {
   Duration sweep(const std::stop_token& stop) const;
 
   const hypervisor::MemoryFile& memory_;
+  const ZeroReclaimer& zeros_;
   std::jthread thread_;
 };
 

@@ -30,13 +30,13 @@ void prefetch(const std::byte* page) {
   for (size_t at = 0; at < kPage; at += kCacheLine) __builtin_prefetch(page + at, /*write=*/0, /*locality=*/2);
 }
 
-uint64_t hash_of(uint64_t page, const std::byte* bytes) {
+}  // namespace
+
+uint64_t hash_of_page(uint64_t page, const std::byte* bytes) {
   if (bytes[0] == std::byte{0} && std::memcmp(bytes, bytes + 1, kPage - 1) == 0) return 0;
   const uint64_t content = XXH3_64bits(bytes, kPage);
   return std::max<uint64_t>(XXH3_64bits_withSeed(&content, sizeof content, page), 1);
 }
-
-}  // namespace
 
 PageHashes::PageHashes(const hypervisor::SharedLayout& layout, OnHashed on_hashed)
     : layout_(layout),
@@ -132,7 +132,7 @@ void PageHashes::hash(const Word& word) {
     for (uint64_t page = run.first; page < run.end() && read_error_ == 0; ++page) {
       const std::byte* const content = bytes + (page - run.first) * kPage;
       if (page + 1 < run.end() && bytes != copy.data()) prefetch(content + kPage);
-      const uint64_t fresh = hash_of(page, content);
+      const uint64_t fresh = hash_of_page(page, content);
       if (fresh != 0) nonzero |= hypervisor::mask_of({page, 1});
       // The table stays unallocated where the memory is.
       if (fresh != hashes_[page]) change += fresh - std::exchange(hashes_[page], fresh);

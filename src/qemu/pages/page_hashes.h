@@ -14,6 +14,9 @@
 
 namespace baton::qemu {
 
+// 0 only for a page of zeros.
+uint64_t hash_of_page(uint64_t page, const std::byte* bytes);
+
 // Pages are hashed in batches, one at a time. A batch has each page once, so no older hash can replace a newer one.
 class PageHashes {
  public:

@@ -11,6 +11,14 @@ namespace baton::qemu {
 
 // The descriptors of the shim's socket and of the guest's memory, and the name of that memory's block.
 inline constexpr const char* kShimVariable = "BATON_SHIM";
+// The descriptor on which it is asked to reclaim memory.
+inline constexpr const char* kReclaimVariable = "BATON_SHIM_RECLAIM";
+
+// In QEMU's address space.
+struct AddressRange {
+  void* begin;
+  uint64_t length;
+};
 
 enum class FrameKind : uint32_t {
   // From the shim: bytes of QEMU's main channel.

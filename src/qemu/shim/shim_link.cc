@@ -27,6 +27,7 @@ ShimLink::ShimLink() : library_(::memfd_create("baton-shim", MFD_CLOEXEC)) {
     throw_system_error("cannot make a file for QEMU's library");
   }
   std::tie(socket_, far_end_) = hypervisor::socket_pair();
+  reclaim_ = hypervisor::socket_pair();
 }
 
 void ShimLink::add_to(CommandLine& command, int guest_memory, const std::string& block) const {
@@ -34,6 +35,7 @@ void ShimLink::add_to(CommandLine& command, int guest_memory, const std::string&
   command.environment["LD_PRELOAD"] =
       fmt::format("/proc/self/fd/{} {}", command.pass(library_.get()), others ? others : "");
   command.environment[kShimVariable] = fmt::format("{} {} {}", command.pass(far_end_.get()), guest_memory, block);
+  command.environment[kReclaimVariable] = command.pass(reclaim_.second.get());
 }
 
 bool ShimLink::is_loaded() const {

@@ -25,11 +25,14 @@ class ShimLink {
   Sockets offer();
   // Closes the far ends of those, unless QEMU has taken them.
   void withdraw();
+  // For a ZeroReclaimer.
+  int reclaim_socket() const { return reclaim_.first.get(); }
 
  private:
   Descriptor library_;
   Descriptor socket_;
   Descriptor far_end_;
+  std::pair<Descriptor, Descriptor> reclaim_;
 };
 
 }  // namespace baton::qemu
