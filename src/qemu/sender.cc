@@ -67,6 +67,10 @@ void Sender::on_wake() {
   }
   if (mode_ == Mode::kSaving) continue_switchover();
   if (pages_) follow_pages();
+  if (mode_ == Mode::kSaving && awaits_last_writes_ && has_marked_last_writes()) {
+    awaits_last_writes_ = false;
+    report();
+  }
   if (mode_ == Mode::kParking && (is_parked() || !machine_.running())) mode_ = Mode::kPrecopy;
   if (mode_ == Mode::kSaving && !pages_) receive_unasked();
   if (read_) serve_read();
@@ -109,6 +113,11 @@ void Sender::follow_pages() {
   if (scan_began_ && !pages_->is_scanning()) on_scanned();
   const bool waits_for_qemu = (read_ || query_waits_) && mode_ != Mode::kSaving;
   if (waits_for_qemu && now >= counted_at_ + kCountEvery && machine_.monitor().idle()) count();
+}
+
+// QEMU reads its logs again only once it has named nearly all that they had.
+bool Sender::has_marked_last_writes() const {
+  return (continued_ || machine_.passes() >= passes_before_saving_ + 2) && !pages_->is_scanning();
 }
 
 void Sender::scan() {
@@ -233,7 +242,7 @@ void Sender::close() {
 
 // Every way out of a pause comes through here, unless the guest leaves.
 void Sender::resume() {
-  pausing_ = false;
+  pausing_ = awaits_last_writes_ = false;
   for (Nic& nic : machine_.nics()) nic.stop_recording();
   machine_.resume();
 }
@@ -278,6 +287,7 @@ void Sender::prepare_to_stop() {
 Time Sender::stop() {
   const Time asked_at = Time::clock::now();
   machine_.stop();
+  awaits_last_writes_ = pages_.has_value();
   report();
   return asked_at;
 }
@@ -373,6 +383,7 @@ void Sender::save() {
   }
   if (pages_) pages_->begin_stop_copy();
   mode_ = Mode::kSaving;
+  passes_before_saving_ = machine_.passes();
   on_wake();
 }
 
@@ -419,6 +430,7 @@ vm::DeviceStatus& Sender::report() {
   vm::DeviceStatus& status = *statuses_.add_devices();
   status.set_device(stream_number(shared_));
   status.set_offset(stream_->offset());
+  status.set_awaits_last_writes(awaits_last_writes_);
   const Bytes known = Bytes{unread().size()} + (pages_ ? pages_->unmarked() : Bytes{});
   if (mode_ == Mode::kSaving) {
     status.set_dirty_bytes(known.count());

@@ -71,6 +71,7 @@ class Sender final : public handover::Sender {
   ByteQueue& unread() { return pages_ ? pages_->stream() : saved_; }
   void start_naming_pages();
   void follow_pages();
+  bool has_marked_last_writes() const;
   void scan();
   void on_scanned();
   void serve_read();
@@ -118,6 +119,9 @@ class Sender final : public handover::Sender {
   Time scan_at_ = kNever;
   bool query_waits_ = false;
   bool was_queried_ = false;
+  // As in vm.DeviceStatus.
+  bool awaits_last_writes_ = false;
+  uint64_t passes_before_saving_ = 0;
   // QEMU has connected, or needs not. Until then it could not be cancelled cleanly.
   bool has_begun_ = false;
   bool owes_cancel_ = false;

@@ -414,6 +414,16 @@ TEST_F(ByPages, TheFullComparisonBlamesThePathForAFlippedBit) {
   EXPECT_THAT(destination.await(Event::kFailed).failed(), HasSubstr("damaged on its way here, in the page at"));
 }
 
+TEST_F(ByPages, AStoppedGuestSaysWhenItsLastWritesHaveBeenFound) {
+  Mover mover = begin();
+  send_round(mover, source, 1);
+  EXPECT_FALSE(mover.status(0).awaits_last_writes());
+  mover.pause();
+  EXPECT_TRUE(mover.status(0).awaits_last_writes());
+  source.send(1, "stop_copy {}");
+  EXPECT_FALSE(source.await(Event::kDevices).devices().devices(0).awaits_last_writes());
+}
+
 TEST_F(ByPages, AttemptsThatEndAtOnceLeaveQemuAbleToMigrate) {
   source.start(spec);
   constexpr uint64_t kAttempts = 40;

@@ -250,6 +250,7 @@ void Source::on_devices(Time now, const vm::Devices& devices, Actions& actions) 
   if (!streaming()) return;
   for (const vm::DeviceStatus& status : devices.devices()) {
     devices_.on_status(now, status);
+    if (status.device() + 1 == devices_.all().size()) awaits_last_writes_ = status.awaits_last_writes();
     readiness_->on_status(now - queue_left_at_, status, actions);
   }
   // Only a query, of the answers that are not to a read, covers every device.

@@ -149,6 +149,7 @@ class Source {
   void pause(const Situation& situation, Actions& actions);
   Duration margin_for_a_stall(const Situation& situation) const;
   Time check_again(const Situation& situation, Actions& actions);
+  Time begin_last_round(Time now);
   void finish(Time now, Actions& actions);
   Time repeat_grant(Time now, Actions& actions);
 
@@ -239,6 +240,8 @@ class Source {
   Duration margin_{};
   std::vector<uint32_t> regrew_in_pause_;
   bool waited_in_pause_ = false;
+  bool awaits_last_writes_ = false;
+  Time last_round_by_{};
   std::optional<vm::Stopped> stopped_;
   Time granted_at_{};
   bool destination_runs_ = false;

@@ -115,6 +115,7 @@ Time Source::take_step(Time now, Actions& actions) {
     case Stage::kChecking:
       return check_again(situation(now), actions);
     case Stage::kStopping:
+      if (!demand_.to_the_end) return begin_last_round(now);
       finish(now, actions);
       return kNever;
     case Stage::kFinishing:
@@ -383,13 +384,12 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
   if (fits && readiness_->open()) {
     stage_ = Stage::kStopping;
     stopped_.reset();
-    ++demand_.round;
-    demand_.to_the_end = true;
+    last_round_by_ = situation.now + situation.time_to_send(flow_.memory_left);
     // The watchdog may yet return the attempt to precopy. But chunks may now be repeated on other channels, and then a
     // count for each channel no longer says which have landed.
     resumable_ = false;
     actions.to_vm(attempt_).mutable_stop_copy();
-    return kNever;
+    return begin_last_round(situation.now);
   }
 
   const std::optional<Duration> wait = devices_.expected_wait(situation.now);
@@ -404,6 +404,15 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
   }
   stage_ = Stage::kResuming;
   actions.to_vm(attempt_).mutable_resume();
+  return kNever;
+}
+
+// Most of what is dirty is hot, and would be sent twice if it went before the last writes are known. The link idles
+// for that no longer than it would take to send.
+Time Source::begin_last_round(Time now) {
+  if (awaits_last_writes_ && now < last_round_by_) return last_round_by_;
+  ++demand_.round;
+  demand_.to_the_end = true;
   return kNever;
 }
 
