@@ -1,4 +1,4 @@
-// How a dry run of a drain or a rollout is answered: once the owners of its real guests have looked at them.
+// How a dry run of a drain or a rollout is answered: once hosts have looked at their storage and real guests.
 #pragma once
 
 #include "control/parts.h"

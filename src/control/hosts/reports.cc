@@ -14,6 +14,8 @@ constexpr Duration kRefusalLasts = 5s;
 constexpr Duration kWarningLasts = 15s;
 // Longer than the planner rests between two counts of the largest drain.
 constexpr Duration kForecastLasts = 15s;
+// Nobody says when what it found is mended. This outlasts the longest dry run, and the longest wait between attempts.
+constexpr Duration kInspectionLasts = 6s;
 
 template <typename Report>
 const Report& or_empty(const std::unordered_map<std::string, Report>& reports, const std::string& name) {
@@ -257,12 +259,29 @@ void Reports::on_inspection(const Vm& vm, v1::Failure defect) {
   report.inspected_at = context_.now();
 }
 
+void Reports::on_storage_inspection(const std::string& host, v1::Failure trouble) {
+  storage_troubles_.erase(host);
+  if (trouble.reason() != v1::REASON_NONE) storage_troubles_[host] = {std::move(trouble), context_.now()};
+}
+
 const v1::Failure* Reports::defect_of(const Vm& vm) const {
-  // Nobody says when it is mended. This outlasts the longest dry run, and the longest wait between two attempts.
-  constexpr Duration kLasts = 6s;
   const OfVm& report = of_vm(vm.name);
-  const bool stands = report.inspected_epoch == vm.record.epoch() && context_.now() < report.inspected_at + kLasts;
-  return stands && report.defect.reason() != v1::REASON_NONE ? &report.defect : nullptr;
+  const bool stands =
+      report.inspected_epoch == vm.record.epoch() && context_.now() < report.inspected_at + kInspectionLasts;
+  return stands && report.defect.reason() != v1::REASON_NONE ? &report.defect : storage_trouble_of(vm.owner->name);
+}
+
+const v1::Failure* Reports::storage_trouble_of(const std::string& host) const {
+  const StorageTrouble* trouble = find(storage_troubles_, host);
+  return trouble && context_.now() < trouble->found_at + kInspectionLasts ? &trouble->failure : nullptr;
+}
+
+Names Reports::hosts_with_storage_trouble() const {
+  Names hosts;
+  for (const auto& [host, trouble] : storage_troubles_) {
+    if (storage_trouble_of(host)) hosts.insert(host);
+  }
+  return hosts;
 }
 
 Rate Reports::link_rate(const std::string& host) const {

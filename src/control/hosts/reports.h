@@ -63,6 +63,7 @@ class Reports : public Fleet::Listener {
   void on_agent_refused(const cluster::RefusedAgent& agent);
   // See inspections.h. `defect` is empty if nothing is wrong.
   void on_inspection(const Vm& vm, v1::Failure defect);
+  void on_storage_inspection(const std::string& host, v1::Failure trouble);
   // This controller has become the planner.
   void on_planning_begun();
   void on_forecast(const v1::Drain& forecast);
@@ -93,8 +94,11 @@ class Reports : public Fleet::Listener {
   bool is_unresponsive(const Vm& vm) const;
   // Null unless that warning is that its present process answers, but its guest does not run.
   const v1::Halt* halt_of(const Vm& vm) const;
-  // Null unless an inspection of its present process has just found one.
+  // Null unless an inspection of its present process, or of its owner's storage, has just found one.
   const v1::Failure* defect_of(const Vm& vm) const;
+  // Null unless an inspection has just found some.
+  const v1::Failure* storage_trouble_of(const std::string& host) const;
+  Names hosts_with_storage_trouble() const;
   // No migration starts from such a host, since it could not be told its deadline.
   bool awaits_clock_of(const Host& host) const;
   const SendRates& present_rates() const { return present_rates_; }
@@ -118,6 +122,11 @@ class Reports : public Fleet::Listener {
     uint64_t epoch = 0;
     bool unresponsive = false;
     v1::Halt halt;
+  };
+
+  struct StorageTrouble {
+    v1::Failure failure;
+    Time found_at;
   };
 
   struct Forecast {
@@ -145,6 +154,8 @@ class Reports : public Fleet::Listener {
   std::unordered_map<std::string, OfVm> vms_;
   // By VM.
   std::map<std::string, ClaimReport> claims_;
+  // By host.
+  std::map<std::string, StorageTrouble> storage_troubles_;
   std::map<std::string, Warning> warnings_;
   std::map<std::string, Forecast> forecasts_;
   std::map<std::string, Refusal> refusals_;

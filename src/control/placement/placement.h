@@ -110,8 +110,9 @@ class Placement : public Fleet::Listener {
   // The least that the running drains can still take.
   Duration time_left_in_drains() const { return time_left_in_drains_; }
 
-  // The VMs of these hosts, and those `landing` on them, that would fit nowhere if the hosts were drained.
-  Unplaced rehearse(const Names& hosts, const Names& landing) const;
+  // The VMs of these hosts, and those `landing` on them, that would fit nowhere if the hosts were drained, and
+  // the `unusable` took none.
+  Unplaced rehearse(const Names& hosts, const Names& landing, const Names& unusable = {}) const;
 
   // Takes room until the mirror shows the VM there, or until it is released. Each write has its own, since two calls
   // may be creating a VM of one name.

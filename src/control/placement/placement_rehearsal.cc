@@ -141,11 +141,13 @@ bool Placement::kept_for_others(const Kind& kind, const Need& need) const {
   return take_slots(one_more, 1, groups) == 0;
 }
 
-Placement::Unplaced Placement::rehearse(const Names& hosts, const Names& landing) const {
+Placement::Unplaced Placement::rehearse(const Names& hosts, const Names& landing, const Names& unusable) const {
   Draft draft(open_);
   Rests rests;
   for (const auto& [offer, kind] : kinds_) rests[&offer] = {kind.hosts, kind.free_slots};
-  for (const auto& name : hosts) {
+  Names closed = unusable;
+  closed.insert(hosts.begin(), hosts.end());
+  for (const auto& name : closed) {
     const Seat& seat = seats_.at(fleet_.host(name));
     if (!seat.kind || seat.cordoned) continue;
     rests[seat.room.offer].hosts -= 1;

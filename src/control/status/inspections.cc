@@ -1,4 +1,4 @@
-// A VM whose owner does not answer in time stays as it was known to be.
+// A host gives no answer while its storage hangs, so silence counts as trouble with that.
 #include "control/status/inspections.h"
 
 #include "control/condition/condition.h"
@@ -8,12 +8,23 @@ namespace baton::control {
 namespace {
 
 constexpr Duration kLookEvery = 10ms;
-// Long enough for a question that was lost to be repeated.
-constexpr Duration kTimeToAnswer = 2s;
+// Long enough for a question that was lost to be repeated, on a busy host.
+constexpr Duration kTimeToAnswer = 4s;
 // Well within a call's time.
 constexpr Duration kLongestBatch = 5s;
 // For each batch, so that a dry run of the whole fleet does not swamp the storage.
 constexpr size_t kMostAsked = 256;
+// For the same reason. A drain passes over a destination whose storage fails, so only trouble that many have stops it.
+constexpr size_t kMostDestinations = 128;
+
+v1::Failure trouble_with_storage(const std::string& host, const std::string& error) {
+  v1::Failure trouble;
+  if (error.empty()) return trouble;
+  trouble.set_reason(v1::REASON_PEER_LOST);
+  trouble.set_detail("host " + host + " has trouble with the shared storage: " + error);
+  trouble.set_advice("check that host's --storage-dir");
+  return trouble;
+}
 
 bool has_images_open(const Vm& vm) {
   return hypervisor::is_real_guest(vm.record.spec()) && vm.owner->up() && !has_no_process(vm.record);
@@ -26,33 +37,48 @@ Inspections::Inspections(Context& context, Reports& reports, StorageProbes& prob
 
 void Inspections::inspect(const Vm& vm) {
   if (!has_images_open(vm) || !singly_.insert(vm.name).second) return;
-  begin({vm.name}, [this, name = vm.name] { singly_.erase(name); });
+  begin({{vm.owner->name, vm.name}}, [this, name = vm.name] { singly_.erase(name); });
 }
 
 void Inspections::inspect_vms_of(const Names& hosts, std::function<void()> then) {
-  std::deque<std::string> vms;
+  std::deque<Question> questions;
+  bool has_running_vms = false;
   for (const std::string& name : hosts) {
-    for (const Vm* vm : context_.fleet.host(name)->vms) {
-      if (vm->owner->name == name && has_images_open(*vm)) vms.push_back(vm->name);
+    const Host& host = *context_.fleet.host(name);
+    if (host.up()) questions.push_back({name});
+    for (const Vm* vm : host.vms) {
+      has_running_vms |= !has_no_process(vm->record);
+      if (vm->owner == &host && has_images_open(*vm)) questions.push_back({name, vm->name});
     }
   }
-  vms.empty() ? then() : begin(std::move(vms), std::move(then));
+  if (!has_running_vms) return then();
+  size_t destinations = 0;
+  for (const auto& [name, host] : context_.fleet.hosts()) {
+    if (hosts.contains(name) || host.cordoned() || !host.up()) continue;
+    questions.push_front({name});
+    if (++destinations == kMostDestinations) break;
+  }
+  begin(std::move(questions), std::move(then));
 }
 
-void Inspections::begin(std::deque<std::string> vms, std::function<void()> then) {
-  batches_.push_back({.unasked = std::move(vms), .give_up = context_.now() + kLongestBatch, .then = std::move(then)});
+void Inspections::begin(std::deque<Question> questions, std::function<void()> then) {
+  batches_.push_back(
+      {.unasked = std::move(questions), .give_up = context_.now() + kLongestBatch, .then = std::move(then)});
   advance(batches_.back());
   alarm_.ring_within(kLookEvery);
 }
 
 void Inspections::advance(Batch& batch) {
-  std::erase_if(batch.asked, [this](const auto& probe) {
-    if (probe->answered) take(probe->message);
-    return probe->answered || context_.now() >= probe->asked_at + kTimeToAnswer;
+  std::erase_if(batch.asked, [this](const Question& question) {
+    const bool is_over = question.probe->answered || context_.now() >= question.probe->asked_at + kTimeToAnswer;
+    if (is_over) take(question);
+    return is_over;
   });
   for (; !batch.unasked.empty() && batch.asked.size() < kMostAsked; batch.unasked.pop_front()) {
-    const Vm* vm = context_.fleet.vm(batch.unasked.front());
-    if (vm && has_images_open(*vm)) batch.asked.push_back(probes_.ask(vm->owner->name, vm->name, /*for_blocker=*/true));
+    Question& question = batch.asked.emplace_back(std::move(batch.unasked.front()));
+    // A probe reads a VM's claims. The name need not be that of any VM.
+    const bool is_of_vm = !question.vm.empty();
+    question.probe = probes_.ask(question.host, is_of_vm ? question.vm : question.host, /*for_blocker=*/is_of_vm);
   }
 }
 
@@ -66,16 +92,17 @@ void Inspections::work() {
   if (!batches_.empty()) alarm_.ring_within(kLookEvery);
 }
 
-void Inspections::take(const cluster::StorageProbe& answer) {
-  const Vm* vm = context_.fleet.vm(answer.vm());
-  if (!vm || vm->owner->name != answer.host()) return;
-  v1::Failure defect = answer.blocker();
-  if (defect.reason() == v1::REASON_NONE && !answer.error().empty()) {
-    defect.set_reason(v1::REASON_PEER_LOST);
-    defect.set_detail("host " + answer.host() + " has trouble with the shared storage: " + answer.error());
-    defect.set_advice("check that host's --storage-dir");
+void Inspections::take(const Question& question) {
+  const cluster::StorageProbe& answer = question.probe->message;
+  const bool blames_vm = answer.blocker().reason() != v1::REASON_NONE;
+  if (question.vm.empty()) {
+    const std::string silence = "it has not answered a test of that for " + to_string(kTimeToAnswer);
+    const std::string error = !question.probe->answered ? silence : blames_vm ? "" : answer.error();
+    return reports_.on_storage_inspection(question.host, trouble_with_storage(question.host, error));
   }
-  reports_.on_inspection(*vm, std::move(defect));
+  const Vm* vm = context_.fleet.vm(question.vm);
+  if (!question.probe->answered || !vm || vm->owner->name != question.host) return;
+  reports_.on_inspection(*vm, blames_vm ? answer.blocker() : trouble_with_storage(question.host, answer.error()));
 }
 
 }  // namespace baton::control

@@ -1,5 +1,5 @@
-// Asks the owners of real guests whether those could be opened on another host, and tells Reports what they say. A
-// guest runs on when one of its images is deleted, so nothing else would notice.
+// Asks hosts whether they can use the shared storage, and the owners of real guests whether those could be opened on
+// another host, and tells Reports what they say. VMs run on through either trouble, so nothing else would notice.
 #pragma once
 
 #include <deque>
@@ -16,21 +16,28 @@ class Inspections {
 
   // It does nothing while that VM is being inspected.
   void inspect(const Vm& vm);
-  // `then` is called at once if they have no real guest that runs, and otherwise within 5 s.
+  // With those hosts, and others that might take their VMs. `then` is called at once if they have no VM that runs, and
+  // otherwise within 5 s.
   void inspect_vms_of(const Names& hosts, std::function<void()> then);
 
  private:
+  struct Question {
+    std::string host;
+    // Empty if it is about the host's storage.
+    std::string vm{};
+    std::shared_ptr<const StorageProbes::Probe> probe{};
+  };
   struct Batch {
-    std::deque<std::string> unasked;
-    std::vector<std::shared_ptr<const StorageProbes::Probe>> asked;
+    std::deque<Question> unasked;
+    std::vector<Question> asked;
     Time give_up;
     std::function<void()> then;
   };
 
-  void begin(std::deque<std::string> vms, std::function<void()> then);
+  void begin(std::deque<Question> questions, std::function<void()> then);
   void advance(Batch& batch);
   void work();
-  void take(const cluster::StorageProbe& answer);
+  void take(const Question& question);
 
   Context& context_;
   Reports& reports_;

@@ -136,7 +136,32 @@ TEST_F(BlockersTest, DryRunsOnEveryControllerKnowAtOnceThatAnImageIsGoneOrBack) 
 TEST_F(BlockersTest, ADryRunAnswersThoughTheStorageHangs) {
   add_guest();
   host("a").storage_error.reset();
-  EXPECT_EQ(dry_run().vms_total(), 1);
+  const v1::Drain drain = dry_run();
+  EXPECT_EQ(drain.vms_total(), 1);
+  ASSERT_EQ(drain.blockers_size(), 1);
+  EXPECT_THAT(drain.blockers(0).failure().detail(), testing::HasSubstr("has not answered"));
+}
+
+TEST_F(BlockersTest, ADryRunFailsForSimulatedVmsUntilTheStorageIsBack) {
+  add_vm("db", "a");
+  add_vm("web", "a");
+  for (auto& [name, puppet] : hosts) host(name).storage_error = "it is gone";
+  const v1::Drain drain = dry_run();
+  EXPECT_EQ(drain.vms_blocked(), 2);
+  ASSERT_GT(drain.blockers_size(), 0);
+  EXPECT_EQ(drain.blockers(0).failure().detail(), "host a has trouble with the shared storage: it is gone");
+  for (auto& [name, puppet] : hosts) host(name).storage_error = "";
+  EXPECT_THAT(dry_run().blockers(), IsEmpty());
+}
+
+TEST_F(BlockersTest, ADryRunCountsOnlyDestinationsThatCanUseTheStorage) {
+  add_vm("db", "a");
+  host("b").storage_error = "it is gone";
+  EXPECT_THAT(dry_run().blockers(), IsEmpty());
+  host("c").storage_error.reset();
+  const v1::Drain drain = dry_run();
+  ASSERT_EQ(drain.blockers_size(), 1);
+  EXPECT_THAT(drain.blockers(0).failure().detail(), testing::HasSubstr("host b has trouble with the shared storage"));
 }
 
 TEST_F(BlockersTest, AnImageThatIsGoneEndsADrainAndIsHeldAgainstNoHost) {
