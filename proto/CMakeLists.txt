@@ -6,7 +6,7 @@ baton_proto(baton_vm_messages
 baton_proto(baton_messages
   FILES baton/v1/api.proto baton/v1/policy.proto baton/record.proto baton/cluster.proto baton/control.proto
         baton/claims.proto
-        baton/fencing.proto baton/v1/events.proto baton/v1/power.proto
+        baton/fencing.proto baton/v1/console.proto baton/v1/events.proto baton/v1/power.proto
   USES baton_vm_messages protobuf::libprotobuf)
 
 baton_proto(baton_services
