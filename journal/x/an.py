@@ -23,8 +23,9 @@ def load():
 p=f'/tmp/{n}.pk'
 if not os.path.exists(p) or os.path.getmtime(p)<os.path.getmtime(f'/tmp/{n}.perf'): pickle.dump(load(),open(p,'wb'))
 S=pickle.load(open(p,'rb'))
+def short(a): return re.sub('baton::[a-z]*::|__x64_sys_|user:|asm_','',a)[:26]
 def top(c,k):
-    for a,b in c.most_common(k): print(f'{b/HZ:.1f} {re.sub('baton::[a-z]*::|__x64_sys_|user:|asm_','',a)[:34]}',end='; ')
+    for a,b in c.most_common(k): print(f'{b/HZ:.1f} {short(a)}',end='; ')
 def sysc(st):
     if not st or 'kernel' not in st[0][1]: return 'user:'+(st[0][1] if st else '')
     for s,d in reversed(st):

@@ -21,7 +21,7 @@ Bytes whole_pages(Bytes bytes) {
 
 // On a long path it is longer, or a share could hardly grow.
 Duration Path::short_queue() const {
- static const int SQ = getenv("SQ") ? atoi(getenv("SQ")) : 0;  return (SQ ? SQ : kShortQueue) * tuning_.slack + idle_trip() / 8;
+  return kShortQueue * tuning_.slack + idle_trip() / 8;
 }
 
 Duration Path::planned_trip() const {
@@ -44,7 +44,6 @@ Bytes Path::window() const {
 // Smaller chunks cost more for each byte. But on a slow path, even one whole packet is too long a queue.
 Bytes Path::least_chunk() const {
   if (!meter_.settled()) return tuning_.worthwhile_chunk;
- static const int LC = getenv("LC") ? atoi(getenv("LC")) : 0; if (LC) return Bytes{uint64_t(LC)*1024};
   const Bytes in_the_queue = meter_.best().in(short_queue()) * 2 / 3;
   const Bytes cheap = std::max(tuning_.worthwhile_chunk, service_.whole_packets ? tuning_.whole_packet : Bytes{});
   return std::clamp(in_the_queue, tuning_.smallest_chunk, cheap);

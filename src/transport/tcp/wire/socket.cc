@@ -82,7 +82,7 @@ void BorrowedBuffer::give_back_if_empty() {
   block_.reset();
 }
 
-bool SocketHandle::set_congestion_control(const std::string& name) const { static const int RENO = getenv("RENO") ? atoi(getenv("RENO")) : 0; if (RENO && name == "cubic") return set_congestion_control("reno");
+bool SocketHandle::set_congestion_control(const std::string& name) const {
   return ::setsockopt(descriptor(), IPPROTO_TCP, TCP_CONGESTION, name.data(), static_cast<socklen_t>(name.size())) == 0;
 }
 
@@ -94,7 +94,7 @@ void SocketHandle::allow_local_queue(Duration queue) const {
 }
 
 // Any limit turns pacing on.
-void SocketHandle::pace() const { static const int NP = getenv("NP") ? atoi(getenv("NP")) : 0; if (NP) return;
+void SocketHandle::pace() const {
   set_option(descriptor(), SOL_SOCKET, SO_MAX_PACING_RATE, UINT64_MAX / 2);
 }
 
