@@ -53,5 +53,32 @@ TEST(Links, SendMeasurementsOnlyFromVersion3) {
   }
 }
 
+TEST(Pinger, MeasuresOtherSendersQueueOnlyWhileItsHostHasNothingInFlight) {
+  const transport::Tuning tuning;
+  Wire wire;
+  transport::Routes routes;
+  const transport::Entries entries;
+  std::vector<VmName> stirred;
+  transport::Pinger pinger{tuning, wire, routes, entries, stirred};
+  const LinkId link{1};
+  const LinkId other{2};
+  for (const LinkId each : {link, other}) routes.emplace(each, transport::Route{transport::Path{tuning}});
+  routes.at(link).path.assume_least_trip(2ms);
+  Time now = Time{} + 1h;
+  const auto probe = [&](Duration trip) {
+    const size_t before = wire.sent.size();
+    pinger.probe_others_queue(now += tuning.ping_every, link);
+    if (wire.sent.size() > before) pinger.on_pong(now + trip, link, now, wire.sent.back().second.ping());
+    return pinger.others_queue(now + trip);
+  };
+  EXPECT_EQ(probe(2ms), 0ms);
+  EXPECT_EQ(probe(8ms), 3ms);
+  EXPECT_EQ(probe(2ms), 1500us);
+  // Those bytes would be in its way, whatever their destination. What is no longer measured is forgotten.
+  routes.at(other).path.on_sent(1, {.bytes = 32_KiB, .sent_at = now});
+  EXPECT_EQ(probe(8ms), 1500us);
+  EXPECT_EQ(probe(8ms), 0ms);
+}
+
 }  // namespace
 }  // namespace baton::host

@@ -38,11 +38,15 @@ class Bottleneck {
   // As if the route had changed, or other traffic kept that much queued from now on.
   void lengthen(Duration delay) { round_trip_ += delay; }
 
+  // As each host concludes when its pings meet a queue that is not its own.
+  void let_others_fill_gaps() { others_fill_gaps_ = true; }
+
   // Measures afresh, over this long.
   void run(Duration length) {
     length_ = length;
     longest_queue_ = {};
     tenants_delivered_ = {};
+    chunks_ = 0;
     for (Sender& sender : senders_) sender.delivered = {};
     for (const Time end = now_ + length; now_ < end;) {
       auto event = events_.extract(events_.begin());
@@ -60,6 +64,7 @@ class Bottleneck {
   }
   double tenants_fraction() const { return tenants_delivered_.real() / rate_.in(length_).real(); }
   Duration longest_queue() const { return longest_queue_; }
+  uint64_t chunks() const { return chunks_; }
 
  private:
   struct Sender {
@@ -97,8 +102,11 @@ class Bottleneck {
   }
 
   void fill(Sender& sender) {
-    sender.path.serve({.due = lower(sender.of_rack, with_room_to_grow(sender.of_destination))});
+    sender.path.serve({.due = lower(sender.of_rack, with_room_to_grow(sender.of_destination)),
+                       .whole_packets = others_fill_gaps_,
+                       .others_fill_gaps = others_fill_gaps_});
     while (const auto room = sender.path.room(now_, /*paused=*/false)) {
+      ++chunks_;
       sender.path.on_sent(1, {.bytes = room->bytes, .sent_at = now_});
       cross(room->bytes, [this, &sender, bytes = room->bytes] { confirm(sender, bytes); });
     }
@@ -126,7 +134,22 @@ class Bottleneck {
   Duration length_{};
   Duration longest_queue_{};
   Bytes tenants_delivered_;
+  uint64_t chunks_ = 0;
+  bool others_fill_gaps_ = false;
 };
+
+TEST(Window, OfOneSenderAmongManyGoesAsOneChunk) {
+  constexpr size_t kSenders = 10;
+  Bottleneck link(Rate{100e6}, 2ms);
+  for (size_t i = 0; i < kSenders; ++i) link.add_path(1.0 / kSenders);
+  link.let_others_fill_gaps();
+  link.run(2s);
+  link.run(2s);
+  EXPECT_GT(link.used(), 0.98);
+  EXPECT_LT(link.longest_queue(), 8ms);
+  // Each sends once in a round trip of 8 ms.
+  EXPECT_LT(link.chunks(), 1.1 * kSenders * (2s / 8ms));
+}
 
 TEST(Window, FillsALinkOfAnyWidthOrLengthAndKeepsItsQueueShort) {
   for (const double mbit : {30, 1000, 25000}) {
