@@ -51,6 +51,15 @@ void order_departures(std::vector<const Vm*>& queue, std::set<Likeness> scouted,
   std::ranges::reverse(queue);
 }
 
+bool may_call_for_an_attempt(const cluster::Backlog& last, const cluster::Backlog& backlog) {
+  const auto outline = [](const cluster::Backlog& each) {
+    return std::tuple{each.attempts(), each.unsent_attempts(), each.waiting_attempts() > 0};
+  };
+  return outline(last) != outline(backlog) || backlog.attempts() == 0 ||
+         backlog.bytes_per_s() / 2 > last.bytes_per_s() ||
+         backlog.longest_load_ms() > std::max(2 * last.longest_load_ms(), to_ms(kSlowLoad));
+}
+
 Pipeline::Pipeline(const cluster::Backlog& backlog, const std::vector<Bytes>& open, uint64_t ended)
     : rate_{static_cast<double>(backlog.bytes_per_s())}, longest_load_(from_ms(backlog.longest_load_ms())) {
   const size_t reported =
@@ -85,8 +94,9 @@ Duration Pipeline::lead() const {
   return kLeadTime + scaled(longest_load_, 1.5);
 }
 
+// An attempt that was opened any later would still be loading when the link had nothing else to send.
 bool Pipeline::is_running_dry() const {
-  return unsent_attempts_ == 0 || (rate_.known() && rate_.time_for(unsent_bytes_) < lead() / 2);
+  return unsent_attempts_ == 0 || (rate_.known() && rate_.time_for(unsent_bytes_) < kLeadTime / 2 + longest_load_);
 }
 
 void Pipeline::add(Bytes size) {

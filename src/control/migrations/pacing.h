@@ -18,6 +18,9 @@ void order_departures(std::vector<const Vm*>& queue, std::set<Likeness> scouted,
 // deadline. If not, it had better stay queued, where its deadline does not run.
 bool can_meet_deadline(Bytes size, Bytes ahead, Rate rate, Duration deadline);
 
+// Whether a host's report differs from its last in a way that may let a drain open one more.
+bool may_call_for_an_attempt(const cluster::Backlog& last, const cluster::Backlog& backlog);
+
 class Pipeline {
  public:
   Pipeline() = default;
@@ -26,7 +29,7 @@ class Pipeline {
   Pipeline(const cluster::Backlog& backlog, const std::vector<Bytes>& open, uint64_t ended);
 
   bool has_room_for(Bytes size, Duration deadline) const;
-  // How far ahead of its turn an attempt should be opened; and whether the link will be idle well before then.
+  // How far ahead of its turn an attempt should be opened; and whether the link will idle unless one is opened now.
   Duration lead() const;
   bool is_running_dry() const;
   size_t unsent_attempts() const { return unsent_attempts_; }

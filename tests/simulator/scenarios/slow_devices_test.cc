@@ -112,6 +112,33 @@ TEST(SlowDevices, ADrainFeedsThemWhileEarlierVmsMemoryWaits) {
   EXPECT_LT(drain_six_of(with_slow_devices(0, 1ms, 0).spec), 3400ms);
 }
 
+// Each VM's devices load for nearly as long as the link needs for all six, so one that is opened late ends the drain late.
+TEST(SlowDevices, ADrainOpensTheirAttemptsAsSoonAsOneHasBeenTimed) {
+  constexpr size_t kSources = 4;
+  v1::VmSpec spec = with_slow_devices(30, 50ms, 60).spec;
+  spec.set_memory_bytes((64_MiB).count());
+  spec.mutable_devices(0)->set_count(8);
+  spec.mutable_devices(0)->set_initial_bytes((2_MiB).count());
+  spec.mutable_devices(0)->set_state_bytes((22_MiB).count());
+  spec.mutable_devices(0)->mutable_behaviour()->set_load_ms(100);
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Scenario scenario{.fleet = {.controllers = 3}};
+    scenario.fleet.hosts.assign(2 * kSources, {.link = Rate{600e6}});
+    scenario.settings.set_deadline_ms(60'000);
+    for (size_t i = 0; i < 6 * kSources; ++i) scenario.add_vm(host_name(i % kSources), {}).spec = spec;
+    Stage stage(scenario, seed);
+    v1::StartDrainRequest request;
+    for (size_t i = 0; i < kSources; ++i) request.mutable_selector()->add_hosts(host_name(i));
+    Client client(stage.world, "tester");
+    const Time began = stage.world.now();
+    client.change(&control::Api::start_drain, request);
+    const auto is_open = [](const auto& vm) { return vm.second.has_attempt(); };
+    stage.world.run_until([&] { return std::ranges::all_of(stage.world.records.vms, is_open); }, 2s);
+    // That is before the hosts' first regular reports.
+    EXPECT_LT(stage.world.now() - began, 500ms) << seed;
+  }
+}
+
 // The link needs 2 s for its memory, and its devices as long for their state.
 TEST(SlowDevices, TheyAreFedFromTheStartThoughTheirVmHasMuchMemory) {
   Alone alone = with_slow_devices(0, 1ms, 0);
