@@ -89,6 +89,7 @@ def a_rollout(cluster, step):
     eventually(lambda: step.api.ListRolloutHosts(rollout="patch", states=["READY"]).hosts, "a host to be ready")
     taken = step("TakeRolloutHost", rollout="patch", worker="one")
     step("ReportRolloutHost", rollout="patch", host=taken.host, lease=taken.lease, state="DONE")
+    step("UpdateRollout", name="patch", max_failures=2)
     for call in ("PauseRollout", "ResumeRollout", "CancelRollout"):
         step(call, name="patch")
 

@@ -87,6 +87,22 @@ def test_a_command_that_fails_halts_the_rollout(cluster):
     assert "cannot be kept" in cluster.run("rollout", "start", "bios", "--all", "--reserve", "90%", status=4).stderr
 
 
+def test_a_canary_that_hangs_is_killed_at_its_time_limit_and_tried_again_in_a_wider_rollout(cluster, tmp_path):
+    settings = patch_settings(cluster, tmp_path, hang_after=0)
+    command = ("rollout", "start", "kernel", "--all", "--exec-time-limit", "1s", "--cap", "8Gbit/s", "--exec", PATCH)
+    said = cluster.run(*command, env=settings, status=1).stdout
+    assert "host-0 has failed: the command was killed at its time limit of 1" in said
+    assert not any(runs(pid) for pid in (tmp_path / "HUNG").read_text().split())
+
+    (tmp_path / "HANG").unlink()
+    said = cluster.run("rollout", "set", "kernel", "--max-hosts", 2, "--exec-time-limit", 0).stdout
+    assert "2 hosts at once, capped at 8 Gbit/s, halts" in said
+    assert "to be tried again" in cluster.run("rollout", "retry", "kernel", "host-0").stdout
+    cluster.run("rollout", "resume", "kernel")
+    assert "is finished" in cluster.run(*command, env=settings).stdout
+    assert "host-0" in (tmp_path / "LOG").read_text().split()
+
+
 def test_only_a_report_lifts_the_cordon_of_a_host_that_a_worker_has_had(cluster):
     cluster.run("rollout", "start", "kernel", "host-0", "host-1", "--max-hosts", 2)
     host, lease = eventually(lambda: cluster.run("rollout", "next", "kernel", status=None).stdout.split(), "a host")

@@ -5,7 +5,7 @@ baton_test(memory_store_test SOURCES scenarios/memory_store_test.cc USES baton_m
 baton_library(baton_simulator
   SOURCES alone.cc campaign.cc rollout_trial.cc scenario.cc store_mistake_trial.cc trial.cc
           actors/absences.cc actors/faults.cc actors/liar.cc actors/lost_quorum.cc actors/operator.cc actors/runbook.cc
-          actors/rollout_workers.cc actors/store_mistakes.cc actors/storm.cc actors/tenants.cc
+          actors/rollout_steerer.cc actors/rollout_workers.cc actors/store_mistakes.cc actors/storm.cc actors/tenants.cc
           actors/hedged_reader.cc actors/stuck_vms.cc checkers/last_resort_checker.cc
           checkers/policy_checker.cc checkers/rollout_checker.cc
           checkers/cap_usage.cc checkers/claim_checker.cc checkers/clock_checker.cc checkers/copy_checker.cc

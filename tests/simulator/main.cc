@@ -45,6 +45,9 @@ int main(int argc, char** argv) {
       "--rollouts", [&] { campaign.trial = baton::simulator::run_rollout_trial; },
       "Run the trials of rollouts and policies. Give this to replay one, too");
   app.add_flag_callback(
+      "--steered-rollouts", [&] { campaign.trial = baton::simulator::run_steered_rollout_trial; },
+      "The same, while the limits keep changing and failed hosts are tried again");
+  app.add_flag_callback(
       "--last-resorts", [&] { campaign.trial = baton::simulator::run_last_resort_trial; },
       "Run trials in which VMs get long pauses and restarts. Give this to replay one, too");
   app.add_option("--first-seed", campaign.first_seed, "Seeds count up from this");

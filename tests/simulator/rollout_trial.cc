@@ -2,6 +2,7 @@
 // operator who follows the runbook must see the rollout end.
 #include "tests/simulator/actors/absences.h"
 #include "tests/simulator/actors/lost_quorum.h"
+#include "tests/simulator/actors/rollout_steerer.h"
 #include "tests/simulator/actors/rollout_workers.h"
 #include "tests/simulator/actors/storm.h"
 #include "tests/simulator/actors/tenants.h"
@@ -53,7 +54,7 @@ class RolloutTrial {
   RolloutTrial(Scenario scenario, uint64_t seed, Tracing tracing)
       : scenario_(std::move(scenario)), world_(scenario_.fleet, seed, tracing) {}
 
-  TrialResult run() {
+  TrialResult run(bool steered = false) {
     demand(10s, "the hosts have not joined", [this] {
       return world_.records.hosts.size() == world_.hosts.size() && !awaits_voters(world_.store.entries());
     });
@@ -65,8 +66,9 @@ class RolloutTrial {
     tenants_.work_until(end);
     storm_.rage_until(end);
     meddle_until(end);
+    if (steered) steerer_.work_until(end, scenario_.fleet.hosts[0].link);
     world_.run_for(scenario_.storm);
-    settle();
+    settle(steered);
     return {world_.log.violation(), checkers_.migrations.counts(), world_.log.coverage(), world_.events(),
             world_.fingerprint()};
   }
@@ -105,10 +107,13 @@ class RolloutTrial {
         });
   }
 
-  void settle() {
+  void settle(bool steered) {
     demand(400s, "a fence is not answered", [this] { return storm_.healed(); });
     world_.log.trace("trial", "every fault has healed");
     workers_.stop_misbehaving();
+    if (steered) demand(400s, "a change of the rollout is not answered", [this] { return steerer_.idle(); });
+    // Its workers leave once it is over, and a retry may have made it run again.
+    if (steered) workers_.start(1);
     for (const Time limit = world_.now() + kTimeToFinish; !is_over() && !world_.log.violation(); world_.run_for(5s)) {
       if (world_.now() > limit) world_.log.violate("progress", "the rollout has not ended: {}", waiting_for_);
       follow_runbook();
@@ -142,7 +147,8 @@ class RolloutTrial {
       if (shown->state() != v1::Rollout::RUNNING || only_blocked) change(&Api::resume_rollout);
       for (const RolloutHost& host : shown->hosts()) {
         const bool is_stuck = host.state() == RolloutHost::BLOCKED && only_blocked;
-        const bool is_gone = host.state() != RolloutHost::FAILED && world_.host(HostName{host.name()}).retired();
+        const bool is_awaited = host.state() != RolloutHost::FAILED || host.awaits_retry();
+        const bool is_gone = is_awaited && world_.host(HostName{host.name()}).retired();
         if (is_gone || (is_stuck && ++tries_[host.name()] > kResumptionsBeforeGivingUp)) give_up_on(host);
       }
     });
@@ -218,6 +224,7 @@ class RolloutTrial {
   Operator people_{world_, scenario_};
   Tenants tenants_{world_, scenario_};
   RolloutWorkers workers_{world_, rollouts_, kRollout};
+  RolloutSteerer steerer_{world_, rollouts_, kRollout};
   Client client_{world_, "maintainer"};
   Storm storm_{world_, people_};
   Absences absences_{world_, scenario_};
@@ -231,6 +238,10 @@ class RolloutTrial {
 
 TrialResult run_rollout_trial(uint64_t seed, Tracing tracing) {
   return RolloutTrial(draw_crowded_scenario(seed), seed, tracing).run();
+}
+
+TrialResult run_steered_rollout_trial(uint64_t seed, Tracing tracing) {
+  return RolloutTrial(draw_crowded_scenario(seed), seed, tracing).run(/*steered=*/true);
 }
 
 TrialResult run_rollout_trial_with_last_resorts(uint64_t seed, Tracing tracing) {

@@ -20,6 +20,7 @@ inline constexpr uint64_t kSeedsForEachMistake = 10;
 TrialResult run_store_mistake_trial(uint64_t seed, Tracing tracing = {});
 // These have seeds of their own.
 TrialResult run_rollout_trial(uint64_t seed, Tracing tracing = {});
+TrialResult run_steered_rollout_trial(uint64_t seed, Tracing tracing = {});
 // So do these. Each is a trial of one of the three kinds above, whose scenario is with_last_resorts().
 TrialResult run_last_resort_trial(uint64_t seed, Tracing tracing = {});
 TrialResult run_store_mistake_trial_with_last_resorts(uint64_t seed, Tracing tracing);

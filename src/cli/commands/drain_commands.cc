@@ -181,14 +181,21 @@ void add_change(CLI::App& drain, Context& context, const std::string& verb, cons
 
 void add_set(CLI::App& drain, Context& context) {
   using Request = v1::UpdateDrainRequest;
-  CLI::App& command = add_command(drain, "set", "Change a drain's cap", {"baton drain set DRAIN --cap 2Gbit/s"});
+  CLI::App& command = add_command(drain, "set", "Change a drain's limits; a lower one cancels no migration",
+                                  {"baton drain set DRAIN --cap 2Gbit/s", "baton drain set DRAIN --parallel 4"});
   auto& request = on_run<Request>(command, [&](Request given) {
     context.print(detail_view(context.client().call(&Stub::UpdateDrain, context.dated(std::move(given)))));
   });
   add_text(command, "DRAIN", request.mutable_name(), "Its name, from 'baton drain list'")->required();
   const auto set_cap = [&](uint64_t rate) { request.set_cap_bytes_per_s(rate); };
-  add_link_rate(command, "--cap", set_cap, "The most that its migrations may send together; 0 removes the cap")
-      ->required();
+  add_link_rate(command, "--cap", set_cap, "The most that its migrations may send together; 0 removes the cap");
+  const auto add_limit = [&](const std::string& name, void (Request::*set)(uint32_t), const std::string& which) {
+    command.add_option_function<uint32_t>(name, std::bind_front(set, &request),
+                                          "At most this many migrations " + which + "; 0 removes the limit");
+  };
+  add_limit("--parallel", &Request::set_parallel, "at once");
+  add_limit("--per-host", &Request::set_per_host, "from one host");
+  add_limit("--per-rack", &Request::set_per_rack, "from one rack");
 }
 
 }  // namespace

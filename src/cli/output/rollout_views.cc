@@ -6,6 +6,7 @@
 
 #include <cmath>
 
+#include "base/bit_rate.h"
 #include "base/units.h"
 #include "cli/output/policy_views.h"
 #include "cli/output/table.h"
@@ -56,7 +57,16 @@ std::string summary(const v1::RolloutLimits& limits) {
   std::string text = counted(limits.max_hosts(), "host") + " at once";
   if (limits.max_per_rack() > 0) text += fmt::format(", {} in a rack", limits.max_per_rack());
   if (limits.reserve_percent() > 0) text += fmt::format(", {}% kept free", limits.reserve_percent());
+  if (limits.cap_bytes_per_s() > 0)
+    text += ", capped at " + format_bit_rate(Rate::of(Bytes{limits.cap_bytes_per_s()}, 1s));
+  if (limits.command_time_limit_ms() > 0)
+    text += fmt::format(", {} for each command", to_string(from_ms(limits.command_time_limit_ms())));
   return text + ", halts at " + counted(limits.max_failures(), "failure");
+}
+
+std::string reason_of(const v1::RolloutHost& host) {
+  if (!host.awaits_retry()) return host.reason();
+  return host.reason() + (host.reason().empty() ? "" : "; ") + "it is to be tried again";
 }
 
 std::string time_left(const v1::Rollout& rollout) {
@@ -79,7 +89,7 @@ std::string table(std::span<const v1::Rollout> rollouts) {
 
 std::string table(std::span<const v1::RolloutHost> hosts) {
   Table table({"HOST", "RACK", "STATE", "WORKER", "REASON"});
-  for (const auto& host : hosts) table.add({host.name(), host.rack(), state_of(host), host.worker(), host.reason()});
+  for (const auto& host : hosts) table.add({host.name(), host.rack(), state_of(host), host.worker(), reason_of(host)});
   return table.text();
 }
 
@@ -117,9 +127,16 @@ std::string outcome(const v1::Rollout& rollout) {
   return text;
 }
 
+std::string limits_of(const v1::Rollout& rollout) {
+  const std::string text = fmt::format("Its limits are {}.\n", summary(rollout.limits()));
+  if (rollout.places_taken() <= rollout.limits().max_hosts()) return text;
+  return text +
+         fmt::format("It begins no host until enough of the {} that are out are back.\n", rollout.places_taken());
+}
+
 std::string outcome(const v1::RolloutHost& host) {
   const char* verb = host.state() == v1::RolloutHost::FAILED ? "has" : "is";
-  const std::string reason = host.reason().empty() ? "" : ": " + host.reason();
+  const std::string reason = reason_of(host).empty() ? "" : ": " + reason_of(host);
   return printable(fmt::format("{} {} {}{}.", host.name(), verb, state_of(host), reason)) + "\n";
 }
 

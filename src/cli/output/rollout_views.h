@@ -17,5 +17,6 @@ std::string details(const v1::Rollout& rollout);
 std::string outcome(const v1::Rollout& rollout);
 // For a host that has just been reported.
 std::string outcome(const v1::RolloutHost& host);
+std::string limits_of(const v1::Rollout& rollout);
 
 }  // namespace baton::cli

@@ -1,5 +1,5 @@
-// baton rollout: start, list, show, hosts, pause, resume and cancel; and for workers, work, next, done, fail and
-// release.
+// baton rollout: start, list, show, hosts, set, pause, resume, retry and cancel; and for workers, work, next, done,
+// fail and release.
 #include "cli/commands/commands.h"
 
 #include <fmt/core.h>
@@ -64,17 +64,31 @@ void start(Context& context, StartArguments arguments) {
   await_own_work([&] { work_to_the_end(context, rollout.name(), arguments.worker); });
 }
 
-void add_limits(CLI::App& command, v1::RolloutLimits& limits) {
-  const auto add = [&](const std::string& name, void (v1::RolloutLimits::*set)(uint32_t), const std::string& help) {
-    command.add_option_function<uint32_t>(name, std::bind_front(set, &limits), help)->check(CLI::Range(1, 1'000'000));
+// `Limits` is a v1::RolloutLimits, or a request to change them.
+template <typename Limits>
+void add_limits(CLI::App& command, Limits& limits) {
+  constexpr bool kStarts = std::is_same_v<Limits, v1::RolloutLimits>;
+  const std::string default_is_one = kStarts ? " (default 1)" : "";
+  const std::string zero_lifts_it = kStarts ? "" : "; 0 removes the limit";
+  const auto add = [&](const std::string& name, void (Limits::*set)(uint32_t), int least, const std::string& help) {
+    command.add_option_function<uint32_t>(name, std::bind_front(set, &limits), help)
+        ->check(CLI::Range(least, 1'000'000));
   };
-  limits.set_max_hosts(1);
-  add("--max-hosts", &v1::RolloutLimits::set_max_hosts, "At most this many hosts out of service at once (default 1)");
-  add("--max-per-rack", &v1::RolloutLimits::set_max_per_rack, "At most this many of one rack");
-  add("--max-failures", &v1::RolloutLimits::set_max_failures, "Halt once this many hosts have failed (default 1)");
+  add("--max-hosts", &Limits::set_max_hosts, 1, "At most this many hosts out of service at once" + default_is_one);
+  add("--max-per-rack", &Limits::set_max_per_rack, kStarts ? 1 : 0, "At most this many of one rack" + zero_lifts_it);
+  add("--max-failures", &Limits::set_max_failures, 1, "Halt once this many hosts have failed" + default_is_one);
   add_percent(
       command, "--reserve", [&limits](uint32_t percent) { limits.set_reserve_percent(percent); },
       "Keep this share of the fleet's slots, memory and devices free, such as 5%");
+  add_link_rate(
+      command, "--cap", [&limits](uint64_t rate) { limits.set_cap_bytes_per_s(rate); },
+      "The most that its migrations may send together, such as 10Gbit/s" + zero_lifts_it);
+  const auto set_time_limit = [&limits](Duration limit) {
+    if (limit > 0s && limit < 1ms) throw CLI::ValidationError("--exec-time-limit", "it must be at least 1 ms");
+    limits.set_command_time_limit_ms(to_ms(limit));
+  };
+  add_duration(command, "--exec-time-limit", set_time_limit,
+               "Every worker kills its command after this long, and the host has failed" + zero_lifts_it);
 }
 
 void add_start(CLI::App& rollout, Context& context) {
@@ -90,10 +104,39 @@ void add_start(CLI::App& rollout, Context& context) {
       "--all", [&request] { request.set_all_hosts(true); }, "Every host");
   command.add_flag_callback(
       "--dry-run", [&request] { request.set_dry_run(true); }, "Only check the limits, and say what would be blocked");
+  request.mutable_limits()->set_max_hosts(1);
   add_limits(command, *request.mutable_limits());
   add_worker_flags(command, arguments.worker);
   add_settings(command, *request.mutable_settings());
   add_overrides(command, [&request] { return request.mutable_overrides(); });
+}
+
+void add_set(CLI::App& rollout, Context& context) {
+  using Request = v1::UpdateRolloutRequest;
+  CLI::App& command =
+      add_command(rollout, "set", "Change its limits; a lower one takes back no host that is out",
+                  {"baton rollout set kernel --max-hosts 20 --max-failures 3", "baton rollout set kernel --cap 0"});
+  auto& request = on_run<Request>(command, [&](Request given) {
+    const v1::Rollout changed = context.client().call(&Stub::UpdateRollout, context.dated(std::move(given)));
+    context.print({outcome(changed) + limits_of(changed), to_json(changed)});
+  });
+  add_name(command, request.mutable_name());
+  add_limits(command, request);
+}
+
+void add_retry(CLI::App& rollout, Context& context) {
+  using Request = v1::ReportRolloutHostRequest;
+  CLI::App& command = add_command(rollout, "retry", "Try a failed host again, once the rollout has a place for it",
+                                  {"baton rollout retry kernel host-0"});
+  auto& request = on_run<Request>(command, [&](Request given) {
+    const v1::RolloutHost host = context.client().call(&Stub::ReportRolloutHost, context.dated(given));
+    context.print({outcome(host), to_json(host)});
+    context.say(fmt::format("That needs a worker; and if the rollout has halted, 'baton rollout resume {}'.\n",
+                            given.rollout()));
+  });
+  request.set_retry(true);
+  add_name(command, request.mutable_rollout());
+  add_text(command, "HOST", request.mutable_host(), "The host")->required();
 }
 
 void add_work(CLI::App& rollout, Context& context) {
@@ -214,9 +257,11 @@ void add_rollout_commands(CLI::App& app, Context& context) {
       return View{details(shown), to_json(shown), is_over(shown)};
     });
   });
+  add_set(rollout, context);
   add_change(rollout, context, "pause", "Begin no more hosts, and give none to workers", &Stub::PauseRollout);
   add_change(rollout, context, "resume", "Carry on after a pause or a halt, and try blocked hosts again",
              &Stub::ResumeRollout);
+  add_retry(rollout, context);
   add_change(rollout, context, "cancel", "End it, and return the hosts that no worker has had", &Stub::CancelRollout);
   add_work(rollout, context);
   add_next(rollout, context);

@@ -72,6 +72,11 @@ class Worker {
     // The lease is lost, and the command is being killed.
     bool given_up = false;
     Time call_at{};
+    // The rollout's, as last heard. 0 is none.
+    Duration time_limit{};
+    std::optional<Time> started_at{};
+    // The deadline that its command was last given is that of the time limit, and not of the lease.
+    std::optional<Duration> ends_after{};
   };
 
   // Returns when.
@@ -83,6 +88,14 @@ class Worker {
 
   // Controllers' clocks may differ a little, so a command is ended well before its lease.
   Time deadline_after(Time renewed_at) const { return renewed_at + flags_.lease - flags_.lease / 8; }
+  void extend(Job& job) const {
+    // The command is being killed, whatever the limit is by now.
+    if (job.ends_after && Time::clock::now() >= job.started_at.value() + *job.ends_after) return;
+    if (!job.started_at) job.started_at = Time::clock::now();
+    const Time time_is_up = job.time_limit > 0s ? *job.started_at + job.time_limit : kNever;
+    job.ends_after = time_is_up <= deadline_after(job.renewed_at) ? std::optional(job.time_limit) : std::nullopt;
+    job.hook->extend(std::min(time_is_up, deadline_after(job.renewed_at)));
+  }
   std::string etag() { return client_.get(&Stub::GetCluster, "").etag(); }
 
   bool take() {
@@ -111,7 +124,8 @@ class Worker {
     if (may_outlast_lease_) command.end_of_work_words = end_of_work_words(client_.access(), renewal_of(job));
     job.hook = std::make_unique<Hook>(command);
     job.must_renew = may_outlast_lease_;
-    if (!job.must_renew) job.hook->extend(deadline_after(job.renewed_at));
+    job.time_limit = from_ms(rollout_.limits().command_time_limit_ms());
+    if (!job.must_renew) extend(job);
     jobs_.push_back(std::move(job));
   }
 
@@ -125,8 +139,9 @@ class Worker {
       if (job.must_renew || Time::clock::now() - job.renewed_at > flags_.lease / 4) renew(job);
       return false;
     }
-    if (outcome->expired) throw Error(Exit::kRefused, "its lease could not be renewed in time");
-    report(job, outcome->failure);
+    if (outcome->expired && !job.ends_after) throw Error(Exit::kRefused, "its lease could not be renewed in time");
+    report(job, outcome->expired ? "the command was killed at its time limit of " + to_string(*job.ends_after)
+                                 : outcome->failure);
     return true;
   } catch (const Error& error) {
     // A command runs on within its lease, unless a controller says that the lease is gone.
@@ -152,10 +167,10 @@ class Worker {
 
   void renew(Job& job) {
     const Time sent = Time::clock::now();
-    client_.call(&Stub::RenewRolloutLease, renewal_of(job));
+    job.time_limit = from_ms(client_.call(&Stub::RenewRolloutLease, renewal_of(job)).command_time_limit_ms());
     job.renewed_at = sent;
     job.must_renew = false;
-    job.hook->extend(deadline_after(sent));
+    extend(job);
   }
 
   void report(const Job& job, const std::string& failure) {

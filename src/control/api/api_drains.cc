@@ -1,6 +1,6 @@
 // The API's calls on drains.
 #include "control/api/dry_run.h"
-#include "control/bandwidth/bandwidth.h"
+#include "control/api/steering.h"
 #include "control/drain/cordons.h"
 #include "control/drain/start.h"
 #include "control/migrations/vm_policy.h"
@@ -29,10 +29,30 @@ std::string advice_on_latecomers(const Cordon& cordon, const Fleet& fleet) {
   return "";
 }
 
+// See v1::Drain::places_taken.
+uint32_t places_taken(const Drain& drain, const Fleet& fleet) {
+  uint32_t running = 0;
+  Names awaiting_room;
+  for (const std::string& name : fleet.unfinished_migrations()) {
+    const v1::Migration& migration = fleet.migration(name)->stored();
+    running += migration.drain() == drain.name && migration.state() == v1::Migration::RUNNING;
+    const Vm* vm = migration.makes_room_for().empty() ? nullptr : fleet.vm(migration.makes_room_for());
+    if (vm && vm->record.migration().empty() && drain.hosts.contains(vm->record.owner()))
+      awaiting_room.insert(vm->name);
+  }
+  return running + awaiting_room.size();
+}
+
+v1::Drain view_of(const Drain& drain, const Parts& parts) {
+  v1::Drain view = parts.views.of(drain);
+  if (view.limits().parallel() != 0 || view.has_zone()) view.set_places_taken(places_taken(drain, parts.context.fleet));
+  return view;
+}
+
 absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& name) {
   const Drain* drain = parts.context.fleet.drain(name);
   if (!drain) return not_found("drain", name);
-  v1::Drain view = parts.views.of(*drain);
+  v1::Drain view = view_of(*drain, parts);
   const Fleet& fleet = parts.context.fleet;
   const Cordon* cordon = fleet.cordon(name);
   if (cordon && !cordon->joined.empty())
@@ -51,7 +71,7 @@ absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& nam
 
 // A receipt outlives the drain that it names.
 v1::Drain drain_of_receipt(const Parts& parts, const std::string& name) {
-  if (const Drain* drain = parts.context.fleet.drain(name)) return parts.views.of(*drain);
+  if (const Drain* drain = parts.context.fleet.drain(name)) return view_of(*drain, parts);
   v1::Drain expired;
   expired.set_name(name);
   expired.set_state(v1::Drain::EXPIRED);
@@ -63,7 +83,12 @@ Calls::Subjects caps_on(const Names& hosts) {
   return {"caps of drains", hosts};
 }
 
-absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, const v1::StartDrainRequest& request) {
+absl::StatusOr<Calls::Write> plan_start(const Parts& parts, const Caller& caller,
+                                        const v1::StartDrainRequest& request) {
+  const Context& context = parts.context;
+  if (request.has_zone()) {
+    if (absl::Status status = require_steering_controllers(parts, "a zone's limits"); !status.ok()) return status;
+  }
   absl::StatusOr<NewDrain> drain = plan_drain(request, caller, context);
   if (!drain.ok()) return drain.status();
   const Names& hosts = drain->hosts;
@@ -105,18 +130,45 @@ absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const v1::ChangeRequ
   return unless_overtaken(std::move(write), subjects, seen, parts.context.fleet);
 }
 
-absl::StatusOr<Calls::Write> plan_drain_cap(const Context& context, const v1::UpdateDrainRequest& request) {
+LimitChanges change_limits(v1::DrainLimits& limits, const v1::UpdateDrainRequest& request) {
+  LimitChanges changes("drain " + request.name());
+  const auto change = [&](const std::string& limit, uint32_t value, void (v1::DrainLimits::*set)(uint32_t)) {
+    std::invoke(set, limits, value);
+    changes.add(limit, value);
+  };
+  if (request.has_parallel()) change("parallel", request.parallel(), &v1::DrainLimits::set_parallel);
+  if (request.has_per_host()) change("per_host", request.per_host(), &v1::DrainLimits::set_per_host);
+  if (request.has_per_rack()) change("per_rack", request.per_rack(), &v1::DrainLimits::set_per_rack);
+  if (request.has_cap_bytes_per_s()) {
+    limits.set_cap_bytes_per_s(request.cap_bytes_per_s());
+    changes.add_cap(request.cap_bytes_per_s());
+  }
+  return changes;
+}
+
+absl::StatusOr<Calls::Write> plan_update(const Context& context, const v1::UpdateDrainRequest& request) {
   const Drain* drain = context.fleet.drain(request.name());
   if (!drain) return not_found("drain", request.name());
-  if (is_over(drain->stored())) return refused("drain {} is already over; start another", drain->name);
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
   cluster::DrainRecord record = drain->record;
-  record.mutable_drain()->mutable_limits()->set_cap_bytes_per_s(request.cap_bytes_per_s());
-  const Calls::Subjects subjects{"drain " + drain->name, {"cap"}};
-  Calls::Write write{.names = {drain->name},
-                     .detail = audit_text("cap", request.cap_bytes_per_s()),
-                     .decides = {subjects, caps_on(drain->hosts)}};
+  v1::Drain& stored = *record.mutable_drain();
+  if (request.has_zone()) {
+    absl::Status status = seen.status();
+    status.Update(replace_zone(*stored.mutable_zone(), request.zone(), "drain " + drain->name));
+    if (!status.ok()) return status;
+  } else if (is_over(stored)) {
+    return refused("drain {} is already over; start another", drain->name);
+  } else if (stored.has_zone() && (request.has_parallel() || request.has_cap_bytes_per_s())) {
+    return is_part_of_a_zone("drain " + drain->name);
+  }
+  const LimitChanges changes = change_limits(*stored.mutable_limits(), request);
+  Calls::Write write{.names = {drain->name}, .detail = changes.for_audit()};
   swap_in(write.transaction, keys::kDrain + drain->name, drain->revision, record);
-  return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
+  // The zone's version orders those.
+  if (request.has_zone()) return write;
+  write.decides = {changes.subjects()};
+  if (request.has_cap_bytes_per_s()) write.decides.push_back(caps_on(drain->hosts));
+  return unless_overtaken(std::move(write), changes.subjects(), seen, context.fleet);
 }
 
 void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& request, v1::Drain::State state,
@@ -133,6 +185,7 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
   status.Update(validate(request.settings()));
   status.Update(validate_rate("cap_bytes_per_s", request.limits().cap_bytes_per_s()));
   status.Update(validate_reason(request.reason()));
+  if (request.has_zone()) status.Update(validate(request.zone()));
   if (request.selector().ByteSizeLong() > kLargestSelector) {
     status.Update(absl::InvalidArgumentError("the selector takes more than 1 MiB; select by rack or by label"));
   }
@@ -152,7 +205,7 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
   }
   parts_.calls.change(
       {caller, "StartDrain", request}, std::move(reply),
-      [this, caller, request] { return plan_start(parts_.context, caller, request); },
+      [this, caller, request] { return plan_start(parts_, caller, request); },
       [this](const auto& names) { return drain_of_receipt(parts_, names[0]); });
 }
 
@@ -181,16 +234,19 @@ void Api::list_drains(v1::ListDrainsRequest request, Reply<v1::ListDrainsRespons
 }
 
 void Api::update_drain(const Caller& caller, v1::UpdateDrainRequest request, Reply<v1::Drain> reply) {
-  if (!request.has_cap_bytes_per_s()) {
-    return reply(absl::InvalidArgumentError("there is nothing to change; give cap_bytes_per_s, or 0 for no cap"));
+  v1::DrainLimits limits;
+  if (change_limits(limits, request).empty() && !request.has_zone()) {
+    return reply(absl::InvalidArgumentError(
+        "there is nothing to change; give parallel, per_host, per_rack or cap_bytes_per_s, or 0 for no limit"));
   }
-  if (absl::Status status = validate_rate("cap_bytes_per_s", request.cap_bytes_per_s()); !status.ok()) {
-    return reply(status);
-  }
+  absl::Status status = validate_rate("cap_bytes_per_s", request.cap_bytes_per_s());
+  if (request.has_zone()) status.Update(validate(request.zone()));
+  if (!status.ok()) return reply(status);
   parts_.calls.change(
-      {caller, "UpdateDrain", request}, std::move(reply),
-      [this, request] { return plan_drain_cap(parts_.context, request); },
-      [this](const auto& names) { return drain_of_receipt(parts_, names[0]); });
+      {caller, "UpdateDrain", request},
+      after_a_fresh_read(parts_.calls, std::move(reply),
+                         [this, name = request.name()] { return drain_of_receipt(parts_, name); }),
+      [this, request] { return plan_update(parts_.context, request); }, [](const auto&) { return v1::Drain{}; });
 }
 
 void Api::pause_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {

@@ -1,7 +1,6 @@
 // The API's calls on rollouts: those of operators, then those of workers.
-#include <google/protobuf/util/message_differencer.h>
-
 #include "control/api/dry_run.h"
+#include "control/api/steering.h"
 #include "control/drain/cordons.h"
 #include "control/migrations/vm_policy.h"
 #include "control/parts.h"
@@ -9,6 +8,7 @@
 #include "control/requests/etags.h"
 #include "control/requests/paging.h"
 #include "control/requests/selectors.h"
+#include "control/rollout/limits.h"
 #include "control/rollout/rehearsal.h"
 #include "control/rollout/steps.h"
 #include "control/rollout/views.h"
@@ -21,7 +21,6 @@ namespace {
 using v1::RolloutHost;
 
 constexpr size_t kLargestSelector = 1 << 20;
-constexpr uint32_t kLargestWindow = 10'000;
 constexpr size_t kLongestWorker = 200;
 constexpr Duration kShortestLease = 1s;
 constexpr Duration kDefaultLease = 1h;
@@ -68,10 +67,10 @@ absl::Status validate_start(const v1::StartRolloutRequest& request) {
   checks.that(request.selector().ByteSizeLong() <= kLargestSelector,
               "the selector takes more than 1 MiB; select by rack or by label");
   checks.also(validate(request.settings()));
-  checks.within("max_hosts", limits.max_hosts(), 1, kLargestWindow);
-  checks.that(limits.max_per_rack() <= limits.max_hosts(),
+  checks.also(validate(limits, request.has_zone()));
+  if (request.has_zone()) checks.also(validate(request.zone()));
+  checks.that(limits.max_per_rack() <= limits.max_hosts() || request.has_zone(),
               "the limit for one rack is above that for the fleet; lower max_per_rack, or raise max_hosts");
-  checks.within("reserve_percent", limits.reserve_percent(), 0, 99);
   return checks.status();
 }
 
@@ -80,29 +79,29 @@ cluster::RolloutRecord describe_rollout(const v1::StartRolloutRequest& request, 
   v1::Rollout& rollout = *record.mutable_rollout();
   rollout.set_name(request.name());
   *rollout.mutable_selector() = request.selector();
-  *rollout.mutable_limits() = request.limits();
-  rollout.mutable_limits()->set_max_failures(std::max(request.limits().max_failures(), 1u));
+  if (request.has_zone()) *rollout.mutable_zone() = request.zone();
   *rollout.mutable_settings() = with_defaults(request.settings());
   if (request.has_overrides()) *rollout.mutable_overrides() = request.overrides();
-  record.set_asked_reserve_percent(request.limits().reserve_percent());
-  rollout.mutable_limits()->set_reserve_percent(reserve_of(record, percent_for_restarts(parts)));
+  ask_for_limits(record, request.limits(), percent_for_restarts(parts));
   return record;
 }
 
-bool ask_the_same(const cluster::RolloutRecord& earlier, const cluster::RolloutRecord& repeat) {
-  using google::protobuf::util::MessageDifferencer;
-  const v1::Rollout& left = earlier.rollout();
-  const v1::Rollout& right = repeat.rollout();
-  // An earlier version stored only the raised reserve, which any lower one may have led to.
-  const bool same_reserve = earlier.has_asked_reserve_percent()
-                                ? repeat.asked_reserve_percent() == earlier.asked_reserve_percent()
-                                : repeat.asked_reserve_percent() <= left.limits().reserve_percent();
-  v1::RolloutLimits other_limits = right.limits();
-  other_limits.set_reserve_percent(left.limits().reserve_percent());
-  return same_reserve && MessageDifferencer::Equals(left.selector(), right.selector()) &&
-         MessageDifferencer::Equals(left.limits(), other_limits) &&
-         MessageDifferencer::Equals(left.settings(), right.settings()) &&
-         MessageDifferencer::Equals(left.overrides(), right.overrides());
+absl::Status check_controllers(const Parts& parts, const v1::Rollout& rollout) {
+  if (rollout.has_zone()) return require_steering_controllers(parts, "a zone's limits");
+  if (rollout.limits().cap_bytes_per_s() != 0) return require_steering_controllers(parts, "a rollout's cap");
+  if (rollout.limits().command_time_limit_ms() != 0)
+    return require_steering_controllers(parts, "a command's time limit");
+  return absl::OkStatus();
+}
+
+absl::Status check_no_other_runs(const Fleet& fleet) {
+  for (const auto& [name, other] : fleet.rollouts()) {
+    if (!other.is_over()) return refused("rollout {} is not over; wait for it, or cancel it", name);
+    if (other.hosts_out() > 0)
+      return refused("rollout {0} still has hosts out; see `baton rollout show {0}`, and report any that stay ready",
+                     name);
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<Names> hosts_to_maintain(Parts& parts, const v1::StartRolloutRequest& request) {
@@ -137,12 +136,8 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartRolloutRequ
         "rollout {0} has other hosts, limits or settings; see `baton rollout show {0}`, or choose another name",
         earlier->name));
   }
-  for (const auto& [name, other] : context.fleet.rollouts()) {
-    if (!other.is_over()) return refused("rollout {} is not over; wait for it, or cancel it", name);
-    if (other.hosts_out() > 0)
-      return refused("rollout {0} still has hosts out; see `baton rollout show {0}`, and report any that stay ready",
-                     name);
-  }
+  if (absl::Status status = check_no_other_runs(context.fleet); !status.ok()) return status;
+  if (absl::Status status = check_controllers(parts, record.rollout()); !status.ok()) return status;
   const absl::StatusOr<Names> hosts = hosts_to_maintain(parts, request);
   if (!hosts.ok()) return hosts.status();
   record.mutable_rollout()->set_created_at(context.wall_ms());
@@ -157,6 +152,12 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartRolloutRequ
   return unless_overtaken(std::move(write), state_of_rollouts(), revision_seen(request.etag(), context), context.fleet);
 }
 
+void let_run(cluster::RolloutRecord& record, const Context& context) {
+  record.mutable_rollout()->set_state(v1::Rollout::RUNNING);
+  record.set_resumed_at(context.clock.now_ms());
+  record.set_generation(context.store.position().generation());
+}
+
 absl::StatusOr<Calls::Write> plan_state(const Context& context, const v1::ChangeRequest& request,
                                         v1::Rollout::State state) {
   const Rollout* rollout = context.fleet.rollout(request.name());
@@ -167,10 +168,10 @@ absl::StatusOr<Calls::Write> plan_state(const Context& context, const v1::Change
   cluster::RolloutRecord record =
       state == v1::Rollout::CANCELLED ? last_record(*rollout, state, context) : rollout->record;
   record.mutable_rollout()->set_state(state);
+  record.mutable_rollout()->clear_halt_reason();
   if (state == v1::Rollout::RUNNING) {
     record.set_round(record.round() + 1);
-    record.set_resumed_at(context.clock.now_ms());
-    record.set_generation(context.store.position().generation());
+    let_run(record, context);
   }
   write.decides = {state_of_rollouts()};
   swap_in(write.transaction, keys::kRollout + rollout->name, rollout->revision, record);
@@ -184,12 +185,77 @@ void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& reque
       [&parts](const auto& names) { return rollout_of_receipt(parts, names[0]); });
 }
 
-absl::Status clock_is_unset() {
-  return ask_again("this controller has just started, and cannot time a lease yet; repeat the call");
+LimitChanges change_limits(v1::RolloutLimits& limits, const v1::UpdateRolloutRequest& request) {
+  using Limits = v1::RolloutLimits;
+  LimitChanges changes("limits of rollout " + request.name());
+  const auto change = [&](const std::string& limit, auto value, auto set) {
+    std::invoke(set, limits, value);
+    changes.add(limit, value);
+  };
+  if (request.has_max_hosts()) change("max_hosts", request.max_hosts(), &Limits::set_max_hosts);
+  if (request.has_max_per_rack()) change("max_per_rack", request.max_per_rack(), &Limits::set_max_per_rack);
+  if (request.has_reserve_percent()) change("reserve_percent", request.reserve_percent(), &Limits::set_reserve_percent);
+  if (request.has_max_failures()) change("max_failures", request.max_failures(), &Limits::set_max_failures);
+  if (request.has_command_time_limit_ms())
+    change("command_time_limit_ms", request.command_time_limit_ms(), &Limits::set_command_time_limit_ms);
+  if (request.has_cap_bytes_per_s()) {
+    limits.set_cap_bytes_per_s(request.cap_bytes_per_s());
+    changes.add_cap(request.cap_bytes_per_s());
+  }
+  return changes;
 }
 
-std::string new_lease(Context& context) {
-  return fmt::format("{:016x}", context.new_id());
+absl::Status validate_update(const v1::UpdateRolloutRequest& request) {
+  v1::RolloutLimits limits;
+  limits.set_max_hosts(1);
+  Checks checks;
+  checks.that(!change_limits(limits, request).empty() || request.has_zone() || !request.halt_reason().empty(),
+              "there is nothing to change; give a limit, or a reason to halt");
+  checks.also(validate(limits, request.has_zone()));
+  checks.also(validate_reason(request.halt_reason()));
+  if (request.has_zone()) checks.also(validate(request.zone()));
+  return checks.status();
+}
+
+absl::StatusOr<Calls::Write> plan_update(const Parts& parts, const v1::UpdateRolloutRequest& request) {
+  const Fleet& fleet = parts.context.fleet;
+  const Rollout* rollout = fleet.rollout(request.name());
+  if (!rollout) return not_found("rollout", request.name());
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), parts.context);
+  if (!seen.ok()) return seen.status();
+  cluster::RolloutRecord record = rollout->record;
+  v1::Rollout& stored = *record.mutable_rollout();
+  v1::RolloutLimits limits = asked_limits(record);
+  if (!record.has_first_limits()) *record.mutable_first_limits() = limits;
+  const LimitChanges changes = change_limits(limits, request);
+  ask_for_limits(record, limits, percent_for_restarts(parts));
+
+  Calls::Write write{.names = {rollout->name}, .detail = changes.for_audit()};
+  absl::Status status;
+  if (request.has_zone()) {
+    status = replace_zone(*stored.mutable_zone(), request.zone(), "rollout " + rollout->name);
+  } else if (!changes.empty()) {
+    if (rollout->is_over()) return refused("rollout {} is already over; start another", rollout->name);
+    if (stored.has_zone() && (request.has_max_hosts() || request.has_cap_bytes_per_s()))
+      return is_part_of_a_zone("rollout " + rollout->name);
+    status = check_controllers(parts, stored);
+    status.Update(yield_to_later_calls(write, changes.subjects(), seen, fleet));
+    write.decides.push_back(changes.subjects());
+  }
+  if (!request.halt_reason().empty() && rollout->state() == v1::Rollout::RUNNING) {
+    stored.set_state(v1::Rollout::HALTED);
+    stored.set_halt_reason(request.halt_reason());
+    status.Update(yield_to_later_calls(write, state_of_rollouts(), seen, fleet));
+    write.decides.push_back(state_of_rollouts());
+    write.detail += write.detail.empty() ? "halted" : ", halted";
+  }
+  if (!status.ok()) return status;
+  swap_in(write.transaction, keys::kRollout + rollout->name, rollout->revision, record);
+  return write;
+}
+
+absl::Status clock_is_unset() {
+  return ask_again("this controller has just started, and cannot time a lease yet; repeat the call");
 }
 
 // The receipt's names are the host and the lease, or none if another worker was quicker.
@@ -311,17 +377,48 @@ Calls::Write plan_release(const Rollout& rollout, const std::string& host, Conte
   return write;
 }
 
+// The planner does the rest, so that the host waits for a place in the window.
+absl::StatusOr<Calls::Write> plan_retry(const Parts& parts, const Rollout& rollout, const std::string& host,
+                                        const absl::StatusOr<Revision>& seen) {
+  const Fleet& fleet = parts.context.fleet;
+  cluster::RolloutStepRecord step = rollout.step(host).record;
+  if (step.state() != RolloutHost::FAILED)
+    return refused("host {} has not failed; `baton rollout resume` tries blocked hosts again", host);
+  if (!rollout.selects(fleet.hosts().at(host)))
+    return refused("host {} has been removed, or no longer matches the hosts of rollout {}", host, rollout.name);
+  if (rollout.state() == v1::Rollout::CANCELLED || rollout.stored().zone().stage() == v1::ZoneShare::OVER)
+    return refused("rollout {} is over for good; report the host done once it is repaired", rollout.name);
+  if (absl::Status status = require_steering_controllers(parts, "a retry"); !status.ok()) return status;
+  Calls::Write write{.names = {host}, .about = {rollout.name}, .detail = "retry", .decides = {step_of(rollout, host)}};
+  cluster::RolloutRecord record = rollout.record;
+  if (rollout.is_over()) {
+    absl::Status status = check_no_other_runs(fleet);
+    status.Update(yield_to_later_calls(write, state_of_rollouts(), seen, fleet));
+    if (!status.ok()) return status;
+    write.decides.push_back(state_of_rollouts());
+    record.clear_finished();
+    record.mutable_rollout()->clear_finished_at();
+    let_run(record, parts.context);
+  }
+  // Even if it is as it was, so that no planner ends the rollout without having seen this.
+  swap_in(write.transaction, keys::kRollout + rollout.name, rollout.revision, record);
+  step.set_awaits_retry(true);
+  put_step(write.transaction, rollout, host, step);
+  return unless_overtaken(std::move(write), step_of(rollout, host), seen, fleet);
+}
+
 absl::StatusOr<Calls::Write> plan_report(Parts& parts, const v1::ReportRolloutHostRequest& request) {
   Context& context = parts.context;
   const absl::StatusOr<const Rollout*> named = rollout_with_host(request.rollout(), request.host(), context.fleet);
   if (!named.ok()) return named.status();
   const Rollout& rollout = **named;
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
+  if (request.retry()) return plan_retry(parts, rollout, request.host(), seen);
   const RolloutStep& step = rollout.step(request.host());
   if (absl::Status status = check_report(step, request, context.clock); !status.ok()) return status;
 
   const bool done = request.state() == RolloutHost::DONE;
   const Calls::Subjects subjects = step_of(rollout, request.host());
-  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
   if (request.state() == RolloutHost::READY)
     return unless_overtaken(plan_release(rollout, request.host(), context), subjects, seen, context.fleet);
   Calls::Write write{.transaction = {.conditions = {unchanged(rollout)}},
@@ -419,6 +516,15 @@ void Api::list_rollout_hosts(v1::ListRolloutHostsRequest request, Reply<v1::List
   });
 }
 
+void Api::update_rollout(const Caller& caller, v1::UpdateRolloutRequest request, Reply<v1::Rollout> reply) {
+  if (absl::Status status = validate_update(request); !status.ok()) return reply(status);
+  parts_.calls.change(
+      {caller, "UpdateRollout", request},
+      after_a_fresh_read(parts_.calls, std::move(reply),
+                         [this, name = request.name()] { return rollout_of_receipt(parts_, name); }),
+      [this, request] { return plan_update(parts_, request); }, [](const auto&) { return v1::Rollout{}; });
+}
+
 void Api::pause_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply) {
   set_state(parts_, {caller, "PauseRollout", request}, request, v1::Rollout::PAUSED, std::move(reply));
 }
@@ -465,16 +571,21 @@ void Api::renew_rollout_lease(const Caller& /*caller*/, v1::RenewRolloutLeaseReq
     if (!renewal.ok()) return reply(renewal.status());
     parts_.context.commit(*std::move(renewal), [this, request, reply](const store::Outcome& outcome) {
       if (!committed(outcome)) return reply(ask_again("the store did not confirm the renewal; repeat the call"));
-      reply(host_view(parts_, request.rollout(), request.host()));
+      absl::StatusOr<RolloutHost> host = host_view(parts_, request.rollout(), request.host());
+      if (const Rollout* rollout = parts_.context.fleet.rollout(request.rollout()); rollout && host.ok())
+        host->set_command_time_limit_ms(rollout->stored().limits().command_time_limit_ms());
+      reply(std::move(host));
     });
   });
 }
 
 void Api::report_rollout_host(const Caller& caller, v1::ReportRolloutHostRequest request, Reply<RolloutHost> reply) {
   Checks checks;
-  checks.that(request.state() == RolloutHost::DONE || request.state() == RolloutHost::FAILED ||
+  checks.that(request.retry() || request.state() == RolloutHost::DONE || request.state() == RolloutHost::FAILED ||
                   request.state() == RolloutHost::READY,
               "the state must be DONE, FAILED or READY");
+  checks.that(!request.retry() || (request.state() == RolloutHost::PENDING && request.lease().empty()),
+              "a retry takes no state and no lease");
   checks.that(!request.force() || request.lease().empty(), "give a lease or force, not both");
   checks.also(validate_reason(request.reason()));
   if (!checks.status().ok()) return reply(checks.status());

@@ -46,12 +46,7 @@ void amend_last_resort(cluster::VmRecord& record, store::Transaction& transactio
 
 // One of 0.3.0 would leave a guest stopped that had been shut down for a restart.
 absl::Status check_controllers(const Parts& parts) {
-  for (const auto& [name, colleague] : parts.membership.colleagues()) {
-    const Member* member = colleague.live ? find(parts.context.fleet.members(), name) : nullptr;
-    if (member && !member->record.has_last_resorts())
-      return refused("controller {} is too old to heed --when-stuck; upgrade it first", name);
-  }
-  return absl::OkStatus();
+  return require_of_controllers(parts, &cluster::MemberRecord::has_last_resorts, "--when-stuck");
 }
 
 absl::StatusOr<Calls::Write> plan_policy(const Parts& parts, const v1::SetVmPolicyRequest& request) {
@@ -88,6 +83,16 @@ absl::StatusOr<Calls::Write> plan_policy(const Parts& parts, const v1::SetVmPoli
 }
 
 }  // namespace
+
+absl::Status require_of_controllers(const Parts& parts, bool (cluster::MemberRecord::*ability)() const,
+                                    std::string_view what) {
+  for (const auto& [name, colleague] : parts.membership.colleagues()) {
+    const Member* member = colleague.live ? find(parts.context.fleet.members(), name) : nullptr;
+    if (member && !std::invoke(ability, member->record))
+      return refused("controller {} is too old to heed {}; upgrade it first", name, what);
+  }
+  return absl::OkStatus();
+}
 
 absl::Status validate(const v1::VmPolicy& policy) {
   Checks checks;

@@ -265,7 +265,7 @@ BandwidthAllocator::DrainPart BandwidthAllocator::drain_part(const Host& host) c
   DrainPart part = given ? *given : DrainPart{};
   bool is_capped = false;
   for (const Drain* drain : drains_served_by(host, context_.fleet)) {
-    const Rate whole = payload_of(Fleet::drain_cap(*drain));
+    const Rate whole = payload_of(context_.fleet.drain_cap(*drain));
     if (!whole.known()) continue;
     is_capped = true;
     // The planner goes back to equal parts once it has not been heard for a second.

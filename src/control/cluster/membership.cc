@@ -198,6 +198,7 @@ void Membership::beat() {
   record.set_keeps_policies(true);
   record.set_relays_storage_probes(true);
   record.set_has_last_resorts(true);
+  record.set_heeds_steering(true);
   size_t bytes = 0;
   for (auto& [host, heartbeat] : std::exchange(unsent_, {})) {
     const size_t size = host.size() + heartbeat.ByteSizeLong();

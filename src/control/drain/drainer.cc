@@ -46,6 +46,12 @@ bool below(size_t count, uint32_t limit) {
   return limit == 0 || count < limit;
 }
 
+// A cell may have no part of its zone's limit.
+bool has_place(const Drain& drain, size_t running) {
+  const uint32_t parallel = drain.stored().limits().parallel();
+  return drain.stored().zone().limit() > 0 ? running < parallel : below(running, parallel);
+}
+
 // One that is out of time goes on to its end even if it is paused, and starts nothing.
 bool is_running(const Drain& drain) {
   return drain.stored().state() == v1::Drain::RUNNING || drain.record.out_of_time();
@@ -167,7 +173,7 @@ void Drainer::on_drain(const Drain& drain) {
       note_if_dropped(*context_.fleet.migration(name));
   }
   plan_soon(drain.name);
-  weights_due_ |= jobs_.size() <= kMostDrainsWeighedAtOnce || drain.stored().limits().cap_bytes_per_s() != 0;
+  weights_due_ |= jobs_.size() <= kMostDrainsWeighedAtOnce || context_.fleet.drain_cap(drain).known();
   tick_.ring_within(kTick);
 }
 
@@ -387,7 +393,7 @@ void Drainer::add_weights(const Drain& drain, double scale, Weights& weights) co
   for (const auto& [host, source] : job.sources) {
     if (source.sending) add_claim(host, weight_of(source));
   }
-  const Rate cap = payload_of(Fleet::drain_cap(drain));
+  const Rate cap = payload_of(context_.fleet.drain_cap(drain));
   // The moves that make room are under the cap too.
   Names clearing;
   for (const auto& [host, source] : job.sources) {
@@ -468,7 +474,7 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
   const auto awaits_place = [&] {
     return !turns.empty() && !helpers_.planner.has_place_for_drain(urgency_in(drain, *turns.top()->queue.back()));
   };
-  for (size_t tried = 0; !turns.empty() && below(running, limits.parallel()) && helpers_.planner.may_start();) {
+  for (size_t tried = 0; !turns.empty() && has_place(drain, running) && helpers_.planner.may_start();) {
     if (awaits_place()) break;
     if (tried == kStartsInOneTurn) return plan_soon(drain.name);
     Source& source = *turns.top();

@@ -17,6 +17,7 @@ v1::Drain describe_drain(const v1::StartDrainRequest& request, const Names& host
   v1::Drain drain;
   *drain.mutable_selector() = request.selector();
   *drain.mutable_limits() = request.limits();
+  if (request.has_zone()) *drain.mutable_zone() = request.zone();
   *drain.mutable_settings() = with_defaults(request.settings());
   drain.set_priority(request.priority());
   if (request.has_overrides()) *drain.mutable_overrides() = request.overrides();

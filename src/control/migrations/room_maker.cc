@@ -45,6 +45,9 @@ void RoomMaker::begin(const Vm& vm, const Course& course) {
   placement_.keep_room(vm, *clearing.host);
 
   store::Transaction transaction{.conditions = {membership_.term()}};
+  // These moves count toward the drain's limits, which may just have been lowered.
+  if (const Drain* drain = course.migration ? context_.fleet.drain(course.migration->migration().drain()) : nullptr)
+    transaction.conditions.push_back({.key = keys::kDrain + drain->name, .revision = drain->revision});
   for (const Clearing::Move& move : clearing.moves) {
     cluster::MigrationRecord migration = new_migration(context_, *move.vm, gentle);
     migration.mutable_migration()->set_makes_room_for(vm.name);

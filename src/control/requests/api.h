@@ -107,6 +107,7 @@ class Api {
   void get_rollout(v1::GetRequest request, Reply<v1::Rollout> reply);
   void list_rollouts(v1::Page page, Reply<v1::ListRolloutsResponse> reply);
   void list_rollout_hosts(v1::ListRolloutHostsRequest request, Reply<v1::ListRolloutHostsResponse> reply);
+  void update_rollout(const Caller& caller, v1::UpdateRolloutRequest request, Reply<v1::Rollout> reply);
   void pause_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply);
   void resume_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply);
   void cancel_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply);

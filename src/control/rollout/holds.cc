@@ -57,6 +57,7 @@ std::optional<store::Transaction> plan_step(const Rollout& rollout, const Host& 
     step.set_reason("it was reported as failed before the store was restored");
     step.set_round(rollout.record.round());
   }
+  step.set_retries(hold.retries());
   step.set_worker(hold.worker());
   step.set_lease(hold.lease());
   step.set_lease_ms(hold.lease_ms());
@@ -88,8 +89,9 @@ std::optional<store::Transaction> plan_hold(const std::string& name, const clust
   const Rollout* rollout = fleet.rollout(hold.rollout());
   if (host && rollout && rollout->record.started_at() == hold.started_at()) {
     const cluster::RolloutStepRecord& step = rollout->step(name).record;
-    // No worker is given a host after its report.
-    if (step.state() == RolloutHost::DONE || step.state() == RolloutHost::FAILED) return {};
+    // No worker is given a host after its report, unless it is tried again.
+    if (step.state() == RolloutHost::DONE || hold.retries() < step.retries()) return {};
+    if (step.state() == RolloutHost::FAILED && hold.retries() == step.retries()) return {};
     const bool is_cordoned = has_cordon(*host, step.drain());
     if (state_in(hold) == RolloutHost::EMPTYING && (is_cordoned || rollout->is_over())) return {};
     const bool has_lease = hold.lease() == step.lease() && hold.work() <= step.work();
@@ -117,6 +119,7 @@ std::string rollout_hold_of(const Host& host, const Fleet& fleet) {
     hold.set_lease(step.lease());
     hold.set_lease_ms(step.lease_ms());
     hold.set_work(step.work());
+    hold.set_retries(step.retries());
     return hold.SerializeAsString();
   }
   // A bare cordon must outlast the next restore too.

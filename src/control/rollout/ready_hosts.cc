@@ -7,7 +7,7 @@
 namespace baton::control {
 namespace {
 
-// After a restore, the hosts that the backup has out come on top of those that really are.
+// The limits may have been lowered. After a restore, the hosts that the backup has out come on top of those that are.
 bool has_too_many_out(const Rollout& rollout, const Host& host) {
   const v1::RolloutLimits& limits = rollout.stored().limits();
   if (rollout.hosts_out() > limits.max_hosts()) return true;

@@ -83,6 +83,23 @@ bool was_returned_unrecorded(const Rollout& rollout, const Host& host, const Con
          lease_left(step, context.clock) == 0s && std::ranges::any_of(host.vms, runs_there);
 }
 
+// A worker has had it, so it may be in any condition, and stays out of service until it is tried again.
+bool is_kept_empty(const RolloutStep& step, const Host& host) {
+  return !step.record.worker().empty() && has_cordon(host, step.record.drain()) && host.owned == 0;
+}
+
+bool rack_has_place(const Rollout& rollout, const std::string& rack, size_t chosen) {
+  const uint32_t per_rack = rollout.stored().limits().max_per_rack();
+  return per_rack == 0 || rollout.places_taken(rack) + chosen < per_rack;
+}
+
+// Every write that gives a host a place in the window puts this key. So one fails unless the mirror had all of those
+// when the limits were checked, whichever planner sent them and however late they arrived.
+store::Transaction change_of_window(const Fleet& fleet) {
+  const std::string window = keys::kTopic + "rollout-window";
+  return {.conditions = {fleet.no_new_decisions(window)}, .puts = {{window, "begun"}}};
+}
+
 std::string why_left_behind(const v1::Drain& drain) {
   if (drain.state() == v1::Drain::CANCELLED) return fmt::format("its drain, {}, was cancelled", drain.name());
   if (drain.blockers().empty()) return fmt::format("it holds VMs, though its drain, {}, is over", drain.name());
@@ -161,6 +178,11 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
   if (is_emptying && has_unplaced_vms(host)) unplaced_.insert(host.name);
   if (rollout.revision == 0 || writing_.contains(&host)) return;
   if (step.record.state() == RolloutHost::BLOCKED) return unblock_if_mended(rollout, host);
+  if (step.record.awaits_retry() && !rollout.selects(host)) return call_off_retry(rollout, host);
+  if (step.record.awaits_retry() && rollout.state() == v1::Rollout::RUNNING && !is_kept_empty(step, host)) {
+    if (context_.fleet.caught_up() < step.revision) return review_soon(host);
+    return release(rollout, host, cluster::RolloutStepRecord{});
+  }
   if (!is_emptying && step.record.state() != RolloutHost::READY) {
     // A report of failure cancels the drain itself, unless a controller of an earlier version took it.
     store::Transaction cancellation;
@@ -220,6 +242,14 @@ void RolloutReconciler::drain_again(const Rollout& rollout, const Host& host) {
   commit(rollout, &host, std::move(again->transaction));
 }
 
+void RolloutReconciler::call_off_retry(const Rollout& rollout, const Host& host) {
+  cluster::RolloutStepRecord failed = rollout.step(host.name).record;
+  failed.clear_awaits_retry();
+  store::Transaction transaction;
+  put_step(transaction, rollout, host.name, failed);
+  commit(rollout, &host, std::move(transaction));
+}
+
 // Its turn may be far off, and until then it must not be shown with a reason that no longer holds.
 void RolloutReconciler::unblock_if_mended(const Rollout& rollout, const Host& host) {
   const cluster::RolloutStepRecord& step = rollout.step(host.name).record;
@@ -235,7 +265,7 @@ void RolloutReconciler::begin_hosts(const Rollout& rollout) {
   if (most == 0) return;
   if (context_.now() < next_search_ || context_.fleet.caught_up() < written_at_)
     return alarm_.ring_by(std::max(next_search_, next_pass_));
-  if (helpers_.spare_room.is_anothers_turn(SpareRoom::Booker::kRollout)) return;
+  if (retry_a_host(rollout) || helpers_.spare_room.is_anothers_turn(SpareRoom::Booker::kRollout)) return;
   helpers_.recovery_room.update();
   std::vector<const Host*> hosts = next_candidates(rollout, most);
   while (!hosts.empty() && !has_room_for(rollout, hosts)) hosts.resize(hosts.size() / 2);
@@ -244,15 +274,37 @@ void RolloutReconciler::begin_hosts(const Rollout& rollout) {
   if (!hosts.empty()) migrations_keep_failing(rollout) ? halt(rollout) : start_drains(rollout, hosts);
 }
 
+// It gets a lease that nobody has and that has ended, so that only a report returns it to service.
+bool RolloutReconciler::retry_a_host(const Rollout& rollout) {
+  for (const std::string& name : rollout.awaiting_retry) {
+    const Host& host = context_.fleet.hosts().at(name);
+    const RolloutStep& failed = rollout.step(name);
+    if (!is_kept_empty(failed, host) || !rack_has_place(rollout, host.spec().rack(), 0)) continue;
+    if (reboot_hazard(host, context_, helpers_.reports) != RebootHazard::kNone) continue;
+    cluster::RolloutStepRecord ready;
+    ready.set_state(RolloutHost::READY);
+    ready.set_drain(failed.record.drain());
+    ready.set_worker(failed.record.worker());
+    ready.set_lease(new_lease(context_));
+    ready.set_retries(failed.record.retries() + 1);
+    store::Transaction transaction = change_of_window(context_.fleet);
+    put_step(transaction, rollout, name, ready);
+    const Cordon& cordon = *context_.fleet.cordon(ready.drain());
+    transaction.conditions.push_back({.key = keys::kCordon + cordon.name, .revision = cordon.revision});
+    commit(rollout, nullptr, std::move(transaction));
+    return true;
+  }
+  return false;
+}
+
 std::vector<const Host*> RolloutReconciler::next_candidates(const Rollout& rollout, size_t most) {
-  const uint32_t per_rack = rollout.stored().limits().max_per_rack();
   std::vector<const Host*> hosts;
   std::set<const Host*> looked_at;
   std::map<std::string, size_t> chosen_in_rack;
   for (size_t looks = 0; looks < kMostLookedAt && hosts.size() < most && !rollout.waiting_by_rack.empty(); ++looks) {
     if (looked_at.size() - hosts.size() == kMostTriedInVain) break;
     const std::string& rack = queue_.next_rack(rollout);
-    if (per_rack != 0 && rollout.places_taken(rack) + chosen_in_rack[rack] >= per_rack) continue;
+    if (!rack_has_place(rollout, rack, chosen_in_rack[rack])) continue;
     const Host& host = queue_.next_host(rollout, context_.fleet);
     if (!looked_at.insert(&host).second || writing_.contains(&host) || !can_be_tried(rollout, host)) continue;
     hosts.push_back(&host);
@@ -317,10 +369,7 @@ bool RolloutReconciler::has_room_for(const Rollout& rollout, const std::vector<c
 }
 
 void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<const Host*>& hosts) {
-  // Every write that begins a host puts this key. So this one fails unless the mirror had all of those when the
-  // limits were checked, whichever planner sent them and however late they arrived.
-  const std::string window = keys::kTopic + "rollout-window";
-  store::Transaction transaction{.conditions = {context_.fleet.no_new_decisions(window)}, .puts = {{window, "begun"}}};
+  store::Transaction transaction = change_of_window(context_.fleet);
   if (reserve_of(rollout.record, helpers_.percent_for_restarts()) > 0) {
     helpers_.spare_room.book_for_hosts(transaction);
     booking_since_ = std::min(booking_since_, context_.now());
@@ -376,7 +425,9 @@ void RolloutReconciler::release(const Rollout& rollout, const Host& host,
 }
 
 void RolloutReconciler::finish_if_done(const Rollout& rollout) {
-  if (rollout.places_taken() > 0 || !rollout.waiting_by_rack.empty()) return;
+  if (rollout.places_taken() > 0 || !rollout.waiting_by_rack.empty() || !rollout.awaiting_retry.empty()) return;
+  // The mirror may have a retry's write of the rollout, and not yet that of its step.
+  if (context_.fleet.caught_up() < rollout.revision) return;
   const bool all_done = rollout.hosts_in[RolloutHost::FAILED].empty();
   const cluster::RolloutRecord record =
       last_record(rollout, all_done ? v1::Rollout::FINISHED : v1::Rollout::INCOMPLETE, context_);

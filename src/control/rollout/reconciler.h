@@ -46,8 +46,11 @@ class RolloutReconciler : public Fleet::Listener {
   void review(const Rollout& rollout, const Host& host);
   // A new drain and its cordon take the place of the step's, in one write.
   void drain_again(const Rollout& rollout, const Host& host);
+  void call_off_retry(const Rollout& rollout, const Host& host);
   void unblock_if_mended(const Rollout& rollout, const Host& host);
   void begin_hosts(const Rollout& rollout);
+  // Gives one failed host back to the workers. Returns false if none can be.
+  bool retry_a_host(const Rollout& rollout);
   std::vector<const Host*> next_candidates(const Rollout& rollout, size_t most);
   bool can_be_tried(const Rollout& rollout, const Host& host);
   Placement::Unplaced vms_without_room(const Names& hosts, const Names& landing) const;

@@ -56,6 +56,8 @@ v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Cont
   v1::Drain each;
   *each.mutable_settings() = rollout.settings();
   *each.mutable_overrides() = rollout.overrides();
+  const size_t at_once = std::clamp<size_t>(rollout.limits().max_hosts(), 1, hosts.size());
+  each.mutable_limits()->set_cap_bytes_per_s(rollout.limits().cap_bytes_per_s() / at_once);
   Feasibility feasibility(each, {}, context, reports);
   for (const Host* host : fullest) {
     const v1::Drain drain = views.rehearsal(each, {host->name}, feasibility);

@@ -1,6 +1,8 @@
 // Each is a compare-and-swap on what the mirror holds.
 #include "control/rollout/steps.h"
 
+#include <fmt/core.h>
+
 #include "control/state/keys.h"
 
 namespace baton::control {
@@ -18,6 +20,7 @@ void put_step(store::Transaction& transaction, const Rollout& rollout, const std
   const RolloutStep& last = rollout.step(host);
   cluster::RolloutStepRecord next = step;
   if (next.tenants_due_at().empty()) *next.mutable_tenants_due_at() = last.record.tenants_due_at();
+  next.set_retries(std::max(next.retries(), last.record.retries()));
   swap_in(transaction, step_key(rollout, host), last.revision, next);
 }
 
@@ -61,6 +64,10 @@ cluster::RolloutRecord last_record(const Rollout& rollout, v1::Rollout::State st
   const auto has_no_step = [&](const std::string& host) { return !rollout.steps.contains(host); };
   stored.mutable_counts()->set_pending(std::ranges::count_if(rollout.hosts_in[v1::RolloutHost::PENDING], has_no_step));
   return record;
+}
+
+std::string new_lease(Context& context) {
+  return fmt::format("{:016x}", context.new_id());
 }
 
 Duration lease_left(const RolloutStep& step, const ClusterClock& clock) {

@@ -11,7 +11,7 @@ inline const std::string kRolloutOwner = "rollout:";
 inline constexpr Duration kLongestLease = 7 * 24h;
 
 std::string step_key(const Rollout& rollout, const std::string& host);
-// Fails if the rollout has been paused, resumed or ended since the mirror saw it.
+// Fails if the rollout has been paused, resumed, updated or ended since the mirror saw it.
 store::Condition unchanged(const Rollout& rollout);
 
 void put_step(store::Transaction& transaction, const Rollout& rollout, const std::string& host,
@@ -27,6 +27,7 @@ void return_to_service(store::Transaction& transaction, const RolloutStep& step,
 // The rollout's record once it has ended in that state.
 cluster::RolloutRecord last_record(const Rollout& rollout, v1::Rollout::State state, const Context& context);
 
+std::string new_lease(Context& context);
 // Zero unless a worker's lease is running.
 Duration lease_left(const RolloutStep& step, const ClusterClock& clock);
 // Its worker holds the host whether or not the lease has ended.

@@ -111,6 +111,7 @@ std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& vie
   if (rollout.is_over()) return "";
   if (rollout.record.generation() != context.store.position().generation())
     return "an operator to check which hosts are being maintained, and resume it: the store was restored";
+  if (!view.halt_reason().empty()) return "an operator to resume it: " + view.halt_reason();
   if (rollout.stored().state() == v1::Rollout::HALTED)
     return "an operator to find out why the VMs of most of its latest hosts failed to move, and resume it";
   if (view.state() == v1::Rollout::HALTED) return "an operator to look at the failed hosts, and resume it";
@@ -139,6 +140,8 @@ std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& vie
   if (view.awaits_tenants()) return next.tenants;
   if (counts.emptying() > 0) return "";
   if (counts.ready() > 0) return wait_for_workers(rollout, context);
+  if (counts.pending() == 0 && !rollout.awaiting_retry.empty())
+    return *rollout.awaiting_retry.begin() + " to be safe to reboot, and so be tried again; or to be reported failed";
   if (counts.pending() == 0) return counts.blocked() > 0 ? "its blocked hosts" : "";
   if (next.due) return "";
   const std::string& host = *rollout.hosts_in[RolloutHost::PENDING].begin();
@@ -203,6 +206,11 @@ v1::Rollout RolloutViews::summary(const Rollout& rollout) const {
   if (!rollout.is_over()) view.mutable_limits()->set_reserve_percent(reserve_of(rollout.record, percent_for_restarts));
   *view.mutable_settings() = stored.settings();
   if (stored.has_overrides()) *view.mutable_overrides() = stored.overrides();
+  if (stored.has_zone()) *view.mutable_zone() = stored.zone();
+  if (stored.state() == v1::Rollout::HALTED) view.set_halt_reason(stored.halt_reason());
+  view.set_places_taken(rollout.places_taken());
+  view.set_failures(rollout.failures());
+  view.set_hosts_awaiting_retry(rollout.is_over() ? 0 : rollout.awaiting_retry.size());
   view.set_hosts_not_back(rollout.not_back.size());
   if (!rollout.is_over())
     view.set_seconds_since_progress(to_seconds(context.clock.since(last_progress(rollout, context.clock))));
@@ -247,6 +255,7 @@ RolloutHost RolloutViews::host(const Rollout& rollout, const std::string& name) 
   view.set_reason(step.record.reason());
   view.set_drain(step.record.drain());
   view.set_worker(step.record.worker());
+  view.set_awaits_retry(step.record.awaits_retry() && !rollout.is_over());
   if (is_slow_to_answer(step, context.clock) && host.in_service()) view.set_reason("its agent has yet to answer");
   if (view.state() != RolloutHost::EMPTYING && view.state() != RolloutHost::READY) return view;
   const Duration left = lease_left(step, context.clock);

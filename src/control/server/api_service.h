@@ -108,6 +108,7 @@ class ApiService final : public v1::Baton::Service {
     BATON_SERVE(GetRollout, get_rollout, GetRequest, Rollout)
     BATON_SERVE(ListRollouts, list_rollouts, Page, ListRolloutsResponse)
     BATON_SERVE(ListRolloutHosts, list_rollout_hosts, ListRolloutHostsRequest, ListRolloutHostsResponse)
+    BATON_SERVE(UpdateRollout, update_rollout, UpdateRolloutRequest, Rollout)
     BATON_SERVE(PauseRollout, pause_rollout, ChangeRequest, Rollout)
     BATON_SERVE(ResumeRollout, resume_rollout, ChangeRequest, Rollout)
     BATON_SERVE(CancelRollout, cancel_rollout, ChangeRequest, Rollout)

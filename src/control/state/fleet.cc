@@ -233,8 +233,16 @@ Rate Fleet::rack_cap(const std::string& rack) const {
   return rate_of(bandwidth_in(uplinks_, rack).cap_bytes_per_s());
 }
 
-Rate Fleet::drain_cap(const Drain& drain) {
-  return rate_of(drain.stored().limits().cap_bytes_per_s());
+Rate Fleet::drain_cap(const Drain& drain) const {
+  const Rate own = rate_of(drain.stored().limits().cap_bytes_per_s());
+  if (drain.hosts.size() != 1) return own;
+  for (const auto& [name, rollout] : rollouts_) {
+    const Rate whole = rate_of(rollout.stored().limits().cap_bytes_per_s());
+    if (!whole.known() || rollout.step(*drain.hosts.begin()).record.drain() != drain.name) continue;
+    const size_t emptying = std::max<size_t>(rollout.hosts_in[v1::RolloutHost::EMPTYING].size(), 1);
+    return lower(own, {whole.bytes_per_s / static_cast<double>(emptying)});
+  }
+  return own;
 }
 
 void Fleet::apply(const std::string& key, const std::string* value, Revision revision) {

@@ -291,7 +291,8 @@ class Fleet : public store::Store::Follower {
   Rate host_cap(const Host& host) const;
   Rate uplink_capacity(const std::string& rack) const;
   Rate rack_cap(const std::string& rack) const;
-  static Rate drain_cap(const Drain& drain);
+  // Its own, or its part of its rollout's.
+  Rate drain_cap(const Drain& drain) const;
   const BandwidthTable& links() const { return links_; }
   const BandwidthTable& uplinks() const { return uplinks_; }
 

@@ -51,6 +51,7 @@ void index_step(Rollout& rollout, const std::string& host, const cluster::Rollou
     present ? void(index.insert(entry)) : void(index.extract(entry));
   };
   if (step.state() == RolloutHost::FAILED) rollout.failures_by_round[step.round()] += present ? 1 : -1;
+  if (step.awaits_retry()) set(rollout.awaiting_retry, host);
   if (step.awaits_agent()) set(rollout.awaiting_agents, host);
   if (step.reported_at() != 0 && step.state() != RolloutHost::BLOCKED) set(rollout.report_times, step.reported_at());
   for (const uint64_t at : step.tenants_due_at()) set(rollout.due_times, at);
@@ -68,9 +69,13 @@ void forget_old_reports(Rollout& rollout) {
 }  // namespace
 
 v1::Rollout::State Rollout::state() const {
-  const auto failures = failures_by_round.find(record.round());
-  const bool halts = failures != failures_by_round.end() && failures->second >= stored().limits().max_failures();
+  const bool halts = failures() > 0 && failures() >= stored().limits().max_failures();
   return stored().state() == v1::Rollout::RUNNING && halts ? v1::Rollout::HALTED : stored().state();
+}
+
+uint32_t Rollout::failures() const {
+  const auto count = failures_by_round.find(record.round());
+  return count == failures_by_round.end() ? 0 : count->second;
 }
 
 const RolloutStep& Rollout::step(const std::string& host) const {

@@ -54,6 +54,7 @@ struct Rollout {
   // Pending and blocked hosts. No rack's set is empty.
   std::map<std::string, std::set<std::string>> waiting_by_rack;
   std::map<uint32_t, uint32_t> failures_by_round;
+  std::set<std::string> awaiting_retry;
   // Those that were reported done, and whose agents have not answered since.
   std::set<std::string> awaiting_agents;
   // Those and the done ones that are unreachable, unless they are fenced or removed. The maintenance may have broken
@@ -80,6 +81,7 @@ struct Rollout {
   const v1::Rollout& stored() const { return record.rollout(); }
   // HALTED is never stored. It follows from the steps, so it holds from the very write that fails a host.
   v1::Rollout::State state() const;
+  uint32_t failures() const;
   bool is_over() const { return stored().state() >= v1::Rollout::FINISHED; }
   // An empty one, of revision 0, if the host has none.
   const RolloutStep& step(const std::string& host) const;
@@ -90,7 +92,7 @@ struct Rollout {
   size_t places_taken(const std::string& rack) const;
   // In `ready`. Workers hold this one and all after it.
   auto first_held(uint64_t now_ms) const { return ready.lower_bound({.lease_ends_at = now_ms + 1}); }
-  size_t reports_of_pace() const { return kWindowsOfPace * stored().limits().max_hosts(); }
+  size_t reports_of_pace() const { return kWindowsOfPace * std::max(stored().limits().max_hosts(), 1u); }
   bool selects(const Host& host) const;
   // The cluster time from which it has done so.
   uint64_t selected_at(const Host& host) const;

@@ -133,7 +133,7 @@ DrainForecast::Slowest DrainForecast::find_slowest() const {
   }
   // Racks then take turns, and what one has lately sent says little about what it could.
   const bool take_turns = is_at_its_limit_of_migrations() || destinations_are_crowded();
-  slowest.of_drain.possible = within(std::max(all_.possible, all_.expected()), Fleet::drain_cap(drain_));
+  slowest.of_drain.possible = within(std::max(all_.possible, all_.expected()), context_.fleet.drain_cap(drain_));
   for (auto [name, rack] : racks_) {
     rack.possible = std::max({rack.possible, rack.expected(), take_turns ? all_.expected() : Rate{}});
     rack.possible = within(rack.possible, context_.fleet.rack_cap(name));
@@ -146,7 +146,7 @@ DrainForecast::Slowest DrainForecast::find_slowest() const {
 
 std::optional<Bottleneck> DrainForecast::operators_limit(const Slowest& slowest) const {
   const auto& [host, of_host, rack, of_rack, of_drain] = slowest;
-  if (const Rate cap = Fleet::drain_cap(drain_); fills(of_drain.sent, cap)) {
+  if (const Rate cap = context_.fleet.drain_cap(drain_); fills(of_drain.sent, cap)) {
     return named(Bottleneck::DRAIN_CAP, {}, of_drain.sent, "the drain's cap of " + format_bit_rate(cap));
   }
   const bool host_is_slower = of_host.seconds() > kWidestSwing * of_rack.seconds();
@@ -168,7 +168,7 @@ std::optional<Bottleneck> DrainForecast::operators_limit(const Slowest& slowest)
     Rate sent;
     for (const std::string& name : other->hosts)
       sent.bytes_per_s += reports_.present_rates().of(name, context_.now(), began_).mean.bytes_per_s;
-    if (const Rate cap = Fleet::drain_cap(*other); fills(sent, cap)) {
+    if (const Rate cap = context_.fleet.drain_cap(*other); fills(sent, cap)) {
       return named(Bottleneck::DRAIN_CAP, {}, sent,
                    fmt::format("the cap of {} on drain {}", format_bit_rate(cap), other->name));
     }

@@ -48,7 +48,7 @@ int tries_allowed_beside_room(v1::Reason reason, const Fleet& fleet) {
 // Its host's part then depends on what the other hosts have left, and may be less than the VM's state regrows by.
 bool shares_a_cap(const Vm& vm, const Drain& drain, const Fleet& fleet) {
   if (drain.hosts.size() < 2 || !vm.owner) return false;
-  return Fleet::drain_cap(drain).known() || fleet.rack_cap(vm.owner->spec().rack()).known();
+  return fleet.drain_cap(drain).known() || fleet.rack_cap(vm.owner->spec().rack()).known();
 }
 
 const v1::Failure& out_of_time() {

@@ -52,7 +52,7 @@ Feasibility::Limit Feasibility::slowest_limit(const Host& source) const {
   consider(payload_of(fleet_.rack_cap(rack)), "its rack's cap");
   for (const Cordon* cordon : source.cordons) {
     const Drain* other = fleet_.drain(cordon->name);
-    if (other && !is_over(other->stored())) consider(payload_of(Fleet::drain_cap(*other)), "another drain's cap");
+    if (other && !is_over(other->stored())) consider(payload_of(fleet_.drain_cap(*other)), "another drain's cap");
   }
   consider(payload_of(fleet_.link_capacity(source)), "its host's link");
   const size_t* in_rack = find(destinations_by_rack_, rack);

@@ -17,12 +17,28 @@ void RolloutChecker::on_back(const std::string& host) {
   down_.erase(host);
 }
 
+void RolloutChecker::on_updated(const v1::Rollout& answer) {
+  const auto out = std::ranges::count_if(world_.records.steps, [](const auto& entry) {
+    return entry.second.state() == RolloutHost::EMPTYING || entry.second.state() == RolloutHost::READY;
+  });
+  if (out > answer.limits().max_hosts()) world_.log.reach("rollout", "limit below what is out");
+  if (out <= std::max(answer.limits().max_hosts(), answer.places_taken())) return;
+  world_.log.violate("rollout", "{} hosts are out, after an answer that {} were, with a limit of {}", out,
+                     answer.places_taken(), answer.limits().max_hosts());
+}
+
 void RolloutChecker::on_rollout_step(const std::string& host, const cluster::RolloutStepRecord& before,
                                      const cluster::RolloutStepRecord& after) {
   if (after.state() == RolloutHost::READY) check_empty(host, "ready");
   if (!after.lease().empty() && after.lease() != before.lease()) {
     check_running(host, "given to a worker");
     if (!before.lease().empty()) world_.log.reach("rollout", "lease passed on");
+  }
+  if (after.state() == RolloutHost::FAILED && !after.worker().empty()) worked_on_and_failed_.insert(host);
+  if (after.state() == RolloutHost::DONE) worked_on_and_failed_.erase(host);
+  if (before.state() == RolloutHost::FAILED && after.state() == RolloutHost::READY) {
+    world_.log.reach("rollout", "tried again");
+    check_window(host);
   }
   if (after.state() != RolloutHost::EMPTYING || after.drain() == before.drain()) return;
   check_running(host, "begun");
@@ -33,6 +49,7 @@ void RolloutChecker::on_vm_record(const cluster::VmRecord& /*before*/, const clu
   for (const auto& [host, step] : world_.records.steps) {
     if (is_ready(host)) check_empty(host, "ready");
   }
+  for (const std::string& host : worked_on_and_failed_) check_empty(host, "failed, and not reported done");
 }
 
 void RolloutChecker::on_run(const Place& place, const model::Snapshot& /*state*/, std::string_view /*from*/) {

@@ -1,5 +1,6 @@
 // A host that is ready holds nothing of any VM. No host is begun beyond the rollout's window or its limit for a rack,
-// and none is begun or given to a worker while the rollout is paused, halted or over.
+// and none is begun or given to a worker while the rollout is paused, halted or over. The limits are those in the
+// store at that moment. A host that has been worked on gets no VM until it is reported done.
 #pragma once
 
 #include "tests/simulator/world/world.h"
@@ -13,6 +14,8 @@ class RolloutChecker final : public Witness {
   // What workers really do. A host is down from `on_work` until `on_back`.
   void on_work(const std::string& host);
   void on_back(const std::string& host);
+  // The answer to the latest change of its limits, as it arrives.
+  void on_updated(const v1::Rollout& answer);
 
   void on_rollout_step(const std::string& host, const cluster::RolloutStepRecord& before,
                        const cluster::RolloutStepRecord& after) override;
@@ -29,6 +32,7 @@ class RolloutChecker final : public Witness {
   World& world_;
   // By host: the run that a worker took down.
   std::map<std::string, uint64_t> down_;
+  std::set<std::string> worked_on_and_failed_;
 };
 
 }  // namespace baton::simulator

@@ -41,6 +41,16 @@ TEST(Simulator, RolloutsKeepTheirLimitsAndEveryPolicyThroughFaultsAndTheDeathsOf
     EXPECT_TRUE(result.coverage.contains("fault/" + std::string(kind.name))) << kind.name;
 }
 
+TEST(Simulator, RolloutsKeepLimitsThatChangeAndTryFailedHostsAgainWithinThem) {
+  const CampaignResult result = run_campaign({.migrations = BATON_SANITIZED ? 100U : 2'000U,
+                                              .threads = std::thread::hardware_concurrency(),
+                                              .trial = run_steered_rollout_trial});
+  ASSERT_THAT(result.violations, testing::IsEmpty());
+  if (BATON_SANITIZED) return;
+  for (const char* branch : {"rollout/limit below what is out", "rollout/tried again", "rollout/HALTED"})
+    EXPECT_TRUE(result.coverage.contains(branch)) << branch;
+}
+
 // Each VM takes about 2 s of the link. Returns how many of the other four had left when the last to be asked for did.
 size_t others_ahead_of_a_vm_with(int32_t priority, bool is_given_later = false) {
   Scenario scenario;
