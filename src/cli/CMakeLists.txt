@@ -1,6 +1,7 @@
 baton_library(baton_cli
   SOURCES backup.cc client.cc end_of_work.cc hook.cc tethers.cc token_file.cc watchdog.cc
           fencing/device_text.cc local/console.cc output/fencing_views.cc
+          commands/real_guests/remote_console.cc
           local/free_ports.cc local/guest.cc local/local_cluster.cc local/processes.cc local/vm_group.cc
           output/explain.cc output/policy_views.cc output/real_guest_views.cc
           output/rollout_views.cc output/screen.cc output/table.cc output/views.cc

@@ -25,6 +25,7 @@ void Agent::complete_hello(cluster::Hello& hello) {
   hello.set_processes(facts_.processes);
   hello.set_reports_storage(true);
   hello.set_heeds_backed_up(true);
+  hello.set_serves_consoles(true);
 }
 
 // Returns false, having hung up, if the controller is another cluster's.

@@ -33,9 +33,10 @@ baton_library(baton_qemu
           sender.cc vm_loop.cc whole_vm.cc
           claims/claim_watch.cc comparison/incoming_socket.cc comparison/memory_digest.cc
           disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/formats.cc disk/sync_relay.cc
-          machine/command_line.cc machine/console.cc machine/disks.cc machine/halt_watch.cc
+          machine/command_line.cc machine/disks.cc machine/halt_watch.cc
           machine/heard_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
+          console/console.cc console/serial_line.cc
           shim/shim_link.cc
   USES baton_qemu_pages baton_log baton_messages baton_qemu_probe baton_storage_folder baton_vfio xxhash
        protobuf::libprotobuf)

@@ -101,6 +101,7 @@ void Receiver::finish(const peer::Finish& finish) {
   machine_.require_levels(to_levels(handover.levels()));
   machine_.images().require_same(handover.images());
   machine_.halts().on_arrival(handover.halt());
+  machine_.console().restore(std::move(*handover.mutable_console()));
   step_ = handover.step();
   sources_memory_ = handover.memory();
   sources_pages_digest_ = handover.pages_digest();

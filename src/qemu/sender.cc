@@ -401,6 +401,7 @@ std::optional<vm::Stopped> Sender::saved() {
   *handover.mutable_halt() = machine_.halts().halt(Time::clock::now());
   *handover.mutable_images() = images_.identities;
   handover.set_pages_digest(pages_digest);
+  *handover.mutable_console() = machine_.console().save();
   if (machine_.memory_to_compare() >= 0) {
     *handover.mutable_memory() = memory_digest_.summary();
     handover.mutable_memory()->set_stream_digest(whole.digest());
@@ -427,7 +428,7 @@ vm::DeviceStatus& Sender::report() {
     const bool is_all_known = pages_ && pages_->is_first_scan();
     const Bytes unseen = is_all_known ? Bytes{} : dirty_.at(Time::clock::now(), machine_.pass_began());
     status.set_dirty_bytes(std::max<uint64_t>((known + unseen).count(), 1));
-    status.set_stop_copy_bytes(kMachineState.count());
+    status.set_stop_copy_bytes((kMachineState + machine_.console().size()).count());
     status.set_stop_us(to_us(machine_.flusher().expected(Time::clock::now()) + time_to_load()));
     status.set_resume_us(to_us(time_to_start_queues(machine_.spec().qemu())));
   }

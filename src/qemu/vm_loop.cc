@@ -29,6 +29,7 @@ int VmLoop::run() {
   try {
     serve();
   } catch (const PoweredOff&) {
+    if (sender_) answer_console();
     tell_powered_off();
     return 0;
   } catch (const std::exception& error) {
@@ -58,6 +59,7 @@ void VmLoop::serve() {
     if (devices_) devices_->after_commands();
     handover_.on_time();
     follow_claim();
+    if (sender_) answer_console();
     if (devices_) device_port_->on_wake(poller_, *devices_);
     if (!sender_ || !own_window_) continue;
     if (handover_.source()->tracking()) release_window_at_ = now() + kKeepWindowFor;
@@ -101,6 +103,10 @@ bool VmLoop::serve_agent() {
   if (agent_.take_successor()) handover_.on_new_agent();
   for (vm::Command command; agent_.take(command);) {
     if (command.has_die()) std::raise(SIGKILL);
+    if (command.has_console()) {
+      if (sender_) machine_->console().on_call(command.console());
+      continue;
+    }
     if (command.has_ping()) claim_watch_.rest(now());
     if (command.has_inspect() && sender_ && !inspection_) inspection_.emplace(machine_->images());
     // The answer waits for QEMU's; see starting().
@@ -154,6 +160,14 @@ void VmLoop::answer_inspection() {
   agent_.tell(event);
 }
 
+void VmLoop::answer_console() {
+  for (vm::ConsoleCall& answer : machine_->console().take_answers()) {
+    vm::Event event;
+    *event.mutable_console() = std::move(answer);
+    agent_.tell(event);
+  }
+}
+
 // Its host may have claimed the guest already. Without this word the source could then not resume.
 void VmLoop::tell_never_ran() {
   vm::Event event;
@@ -197,6 +211,8 @@ bool VmLoop::await_agent() {
 }
 
 void VmLoop::tell_agent(vm::Event event) {
+  if (event.has_running()) event.mutable_running()->set_has_console(true);
+  if (event.has_found()) event.mutable_found()->set_has_console(true);
   if (event.has_pong() && machine_) event.set_network_trouble(machine_->network_trouble());
   if (event.has_pong() && sender_) *event.mutable_halt() = machine_->halts().halt(now());
   if (event.has_precopying()) return agent_.share(std::move(event), shared(), sender_->guest_layout());

@@ -39,6 +39,7 @@ class VmLoop final : private handover::Backend {
   void follow_claim();
   void ping_qemu(const vm::Command& ping);
   void answer_inspection();
+  void answer_console();
   void make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised, bool incoming);
   void make_senders();
   const hypervisor::SharedLayout& shared() { return devices_ ? devices_->shared() : *own_window_; }

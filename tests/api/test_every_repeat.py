@@ -66,6 +66,7 @@ def vms_and_moves(cluster, step):
     # Only a real guest can be stopped. tests/qemu repeats those that succeed.
     step.on_vm("StopVm", "one", expect="FAILED_PRECONDITION")
     step.on_vm("StartVm", "one", expect="FAILED_PRECONDITION")
+    step.on_vm("OpenConsole", "one", expect="FAILED_PRECONDITION")
     step.on_vm("RestartVm", "one")
 
     cluster.run("vm", "create", "slow", "--on", "host-0", *SLOW)
@@ -130,4 +131,4 @@ def test_a_repeat_gets_the_first_outcome_and_changes_nothing(start_cluster, tmp_
     for part in (after_a_restore, vms_and_moves, a_rollout, hosts_and_certificates):
         part(cluster, step)
         step.repeat_all()
-    assert {call for call, *_ in step.told} == set(CHANGES) - {"RenewRolloutLease"}
+    assert {call for call, *_ in step.told} == set(CHANGES) - {"RenewRolloutLease", "UseConsole"}

@@ -97,6 +97,7 @@ class Rig : public testing::Test {
   void quote_etag(decltype(&Api::create_cluster) /*method*/, v1::ChangeRequest& /*request*/) {}
   void quote_etag(decltype(&Api::fence_host) /*method*/, v1::FenceHostRequest& /*request*/) {}
   void quote_etag(decltype(&Api::renew_rollout_lease) /*method*/, v1::RenewRolloutLeaseRequest& /*request*/) {}
+  void quote_etag(decltype(&Api::use_console) /*method*/, v1::UseConsoleRequest& /*request*/) {}
   void quote_etag(decltype(&Api::create_vms) method, v1::CreateVmsRequest& request);
   void quote_etag(decltype(&Api::start_migration) method, v1::StartMigrationRequest& request);
   void quote_etag(decltype(&Api::delete_vm) method, v1::ChangeRequest& request);

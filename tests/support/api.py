@@ -23,6 +23,8 @@ _NOT_DATED = (
     "RecoverVms",
     "AdoptVm",
     "EndUnrecordedVm",
+    "OpenConsole",
+    "UseConsole",
 )
 # For hosts and for other controllers, on the same port.
 ATTACH, TELL = "/baton.cluster.Cluster/Attach", "/baton.cluster.Colleague/Tell"

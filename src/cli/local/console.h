@@ -10,16 +10,10 @@ namespace baton::cli {
 // Empty if the VM has no process there. Throws an Error if the user may not enter its folder.
 Descriptor dial_console(const std::filesystem::path& vm_dir);
 
-class Terminal {
- public:
-  enum class Ended { kByUser, kByGuest };
+enum class ConsoleEnd { kByUser, kByGuest };
 
-  // A terminal passes every key on meanwhile, but for Ctrl+]. Any other input is passed on until it ends, and the guest
-  // then has a second to answer.
-  Ended attach(const Descriptor& console);
-
- private:
-  bool greeted_ = false;
-};
+// A terminal passes every key on meanwhile, but for Ctrl+]. Any other input is passed on until it ends, and the guest
+// has a second to answer once all of it has been taken.
+ConsoleEnd attach_terminal(const Descriptor& console);
 
 }  // namespace baton::cli

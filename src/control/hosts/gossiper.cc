@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kEvery = 100ms;
 constexpr Duration kAtMostEvery = 5ms;
+constexpr Duration kForConsolesAtMostEvery = 20ms;
 constexpr Duration kGuestsEvery = 1s;
 // After an outage of the whole store, whoever notices its return first should not be sent every host.
 constexpr Duration kSteadyAfter = 1s;
@@ -79,6 +80,13 @@ void Gossiper::pass_on_forecast(const v1::Drain& drain) {
   if (drain.has_bottleneck()) *forecast.mutable_bottleneck() = drain.bottleneck();
   unsent_bytes_ += Bytes{forecast.ByteSizeLong()};
   if (unsent_bytes_ > kLargestBatch) send();
+}
+
+void Gossiper::pass_on_for_console(const cluster::Gossip& part, bool urgent) {
+  unsent_.MergeFrom(part);
+  unsent_bytes_ += Bytes{part.ByteSizeLong()};
+  if (unsent_bytes_ > kLargestBatch) return send();
+  if (urgent) alarm_.ring_by(sent_ + kForConsolesAtMostEvery);
 }
 
 void Gossiper::pass_on(const cluster::RefusedAgent& agent) {

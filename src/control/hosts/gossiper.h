@@ -22,6 +22,8 @@ class Gossiper {
   void ask_to_listen_for(const Host& host);
   void pass_on(const cluster::Gossip::Weight& weight);
   void pass_on(const cluster::Gossip& part) { unsent_.MergeFrom(part); }
+  // Someone is typing, or waits for the echo, if it is `urgent`.
+  void pass_on_for_console(const cluster::Gossip& part, bool urgent);
   void pass_on_forecast(const v1::Drain& drain);
 
  private:

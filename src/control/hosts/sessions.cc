@@ -113,6 +113,7 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   if (message.has_fence_question()) return answer_fence_question(*from, message.fence_question());
   if (message.has_beats()) return listener_.on_beats(*from->host, message.beats());
   if (message.has_storage_probed()) return listener_.on_storage_probed(*from->host, message.storage_probed());
+  if (message.has_console()) return listener_.on_console_answer(*from->host, message.console());
   if (message.has_storage_found()) return on_storage_found(*from, message.storage_found(), message.registration());
   relay_write(*from, message);
 }
@@ -640,6 +641,15 @@ void Sessions::probe_storage(const cluster::StorageProbe& probe) {
   cluster::ControllerMessage message;
   *message.mutable_probe_storage() = probe;
   send(session, std::move(message));
+}
+
+bool Sessions::call_console(const cluster::ConsoleCall& call) {
+  Session& session = *by_host_.at(call.host());
+  if (!session.hello.serves_consoles()) return false;
+  cluster::ControllerMessage message;
+  *message.mutable_console() = call;
+  send(session, std::move(message));
+  return true;
 }
 
 void Sessions::on_pulse(Session& session) {

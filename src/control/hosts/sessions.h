@@ -42,6 +42,7 @@ class Sessions : public Fleet::Listener {
     virtual void on_agent_refused(const cluster::RefusedAgent& agent) = 0;
     virtual void on_beats(const Host& witness, const cluster::Beats& beats) = 0;
     virtual void on_storage_probed(const Host& host, const cluster::StorageProbe& answer) = 0;
+    virtual void on_console_answer(const Host& host, const cluster::ConsoleCall& answer) = 0;
     // As CopyCheck::takes_on.
     virtual bool checks_storage(const Host& host, const v1::HostStorage& found, uint64_t registration) = 0;
     // As HostWrites::NextOwner.
@@ -72,6 +73,8 @@ class Sessions : public Fleet::Listener {
   std::string send_to_next(const std::string& last, cluster::ControllerMessage message);
   // For a host that is attached here. If it is of another make and cannot say, the answer is that nothing is wrong.
   void probe_storage(const cluster::StorageProbe& probe);
+  // The same. Returns false if its agent would not answer.
+  bool call_console(const cluster::ConsoleCall& call);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
   // It is attached, and would have shown any rollback of what it had synced.

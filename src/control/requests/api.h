@@ -79,6 +79,8 @@ class Api {
   void delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply);
   void stop_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply);
   void start_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply);
+  void open_console(const Caller& caller, v1::ChangeRequest request, Reply<v1::ConsoleSession> reply);
+  void use_console(const Caller& caller, v1::UseConsoleRequest request, Reply<v1::UseConsoleResponse> reply);
   void restart_vm(const Caller& caller, v1::RestartVmRequest request, Reply<v1::Vm> reply);
   void adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);
   void end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);

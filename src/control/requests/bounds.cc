@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "baton/cluster.pb.h"
+#include "hypervisor/console.h"
 #include "qemu/settings/vfio.h"
 
 namespace baton::control {
@@ -41,6 +42,8 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         {"baton.v1.HostStorage.refusal", {.bytes = 400, .truncate = true}},
         {"baton.cluster.StorageProbe.error", kExplanation},
         {"baton.cluster.HostHeartbeat.VmReport.warning", kExplanation},
+        {"baton.v1.UseConsoleRequest.input", {.bytes = hypervisor::kMostConsoleBytes}},
+        {"baton.v1.UseConsoleResponse.output", {.bytes = hypervisor::kMostConsoleBytes}},
         // A VM's record keeps the latest.
         {"baton.cluster.Change.reason", {.bytes = 400, .truncate = true}},
         {"baton.cluster.Change.started_from", {.bytes = 32, .truncate = true}},

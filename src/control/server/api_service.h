@@ -88,6 +88,8 @@ class ApiService final : public v1::Baton::Service {
     BATON_SERVE(DeleteVm, delete_vm, ChangeRequest, Vm)
     BATON_SERVE(StopVm, stop_vm, PowerRequest, Vm)
     BATON_SERVE(StartVm, start_vm, PowerRequest, Vm)
+    BATON_SERVE(OpenConsole, open_console, ChangeRequest, ConsoleSession)
+    BATON_SERVE(UseConsole, use_console, UseConsoleRequest, UseConsoleResponse)
     BATON_SERVE(RestartVm, restart_vm, RestartVmRequest, Vm)
     BATON_SERVE(AdoptVm, adopt_vm, UnrecordedVmRequest, Vm)
     BATON_SERVE(EndUnrecordedVm, end_unrecorded_vm, UnrecordedVmRequest, Vm)

@@ -214,6 +214,7 @@ void Machine::read_errors() {
 
 void Machine::run(const std::string& from) {
   if (!std::exchange(should_run_, true)) history_.on_asked_to_run(from);
+  console_.on_run();
   keep_running();
 }
 
@@ -284,6 +285,7 @@ void Machine::stop() {
   should_run_ = false;
   stopping_ = true;
   history_.on_asked_to_stop();
+  console_.on_stop();
   throttle_.on_wake(/*runs=*/false);
   for (Nic& nic : nics_) nic.start_recording();
   const auto on_answer = [this](const auto& /*answer*/) { stopping_ = false; };

@@ -4,9 +4,9 @@
 #include "baton/v1/spec.pb.h"
 #include "hypervisor/ipc/poller.h"
 #include "hypervisor/ipc/vm_arguments.h"
+#include "qemu/console/console.h"
 #include "qemu/disk/flusher.h"
 #include "qemu/disk/sync_relay.h"
-#include "qemu/machine/console.h"
 #include "qemu/machine/disks.h"
 #include "qemu/machine/halt_watch.h"
 #include "qemu/machine/heard_errors.h"
@@ -47,6 +47,7 @@ class Machine {
   const Disks& disks() const { return disks_; }
   const SyncRelay& syncs() const { return syncs_; }
   Flusher& flusher() { return flusher_; }
+  Console& console() { return console_; }
   HaltWatch& halts() { return halts_; }
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }

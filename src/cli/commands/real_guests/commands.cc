@@ -3,10 +3,8 @@
 
 #include <fmt/core.h>
 
-#include <thread>
-
+#include "cli/commands/real_guests/remote_console.h"
 #include "cli/local/console.h"
-#include "hypervisor/backends.h"
 
 namespace baton::cli {
 namespace {
@@ -72,39 +70,19 @@ struct ConsoleArguments {
   std::string run_dir;
 };
 
-// Until the guest stops, or leaves this machine.
-void follow_console(Context& context, const std::string& name) {
-  constexpr Duration kLookAgainAfter = 20ms;
-  const LocalCluster cluster = open_local_cluster(context, name);
-  Terminal terminal;
-  bool was_connected = false;
-  for (Time give_up = Time::clock::now() + context.flags.timeout;; std::this_thread::sleep_for(kLookAgainAfter)) {
-    const v1::Vm vm = context.client().get(&Stub::GetVm, name);
-    if (!hypervisor::is_real_guest(vm.spec())) throw Error(Exit::kRefused, name + " is simulated, and has no console");
-    if (was_connected && (vm.state() == v1::Vm::STOPPED || vm.state() == v1::Vm::DELETING)) return;
-    if (const Descriptor console = dial_console(cluster.run_dir(vm.host()) / name)) {
-      was_connected = true;
-      if (terminal.attach(console) == Terminal::Ended::kByUser) return;
-      give_up = Time::clock::now() + context.flags.timeout;
-    } else if (vm.state() == v1::Vm::STOPPED || Time::clock::now() > give_up) {
-      throw Error(Exit::kRefused, fmt::format("{0} is not running; 'baton vm show {0}' says why", name));
-    }
-  }
-}
-
 void add_console(CLI::App& vm, Context& context) {
   CLI::App& command = add_command(vm, "console", "Attach to a real guest's serial port; Ctrl+] leaves it",
                                   {"baton vm console web", "sudo baton vm console web --run-dir /run/baton-host"});
   auto& arguments = on_run<ConsoleArguments>(command, [&](const ConsoleArguments& given) {
-    if (given.run_dir.empty()) return follow_console(context, given.vm);
+    if (given.run_dir.empty()) return attach_to_console(context, given.vm);
     const Descriptor console = dial_console(std::filesystem::path(given.run_dir) / given.vm);
     if (!console) throw Error(Exit::kNotFound, fmt::format("no real guest {} runs on this host", given.vm));
-    if (Terminal().attach(console) == Terminal::Ended::kByGuest) {
+    if (attach_terminal(console) == ConsoleEnd::kByGuest) {
       fmt::print(stderr, "\n{} has stopped, or has left this host.\n", given.vm);
     }
   });
   add_text(command, "VM", &arguments.vm, "Its name")->required();
-  command.add_option("--run-dir", arguments.run_dir, "Its agent's, on a host that is not part of a local cluster")
+  command.add_option("--run-dir", arguments.run_dir, "Its agent's: on the guest's host, attach without the controllers")
       ->type_name("DIR");
 }
 

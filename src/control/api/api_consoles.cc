@@ -1,0 +1,58 @@
+// OpenConsole and UseConsole. A session is the receipt of the call that opened it, so every controller knows it, and
+// none can be used that the audit trail lacks.
+#include "control/api/selection.h"
+#include "control/parts.h"
+#include "control/requests/etags.h"
+
+namespace baton::control {
+namespace {
+
+constexpr char kOpenConsole[] = "OpenConsole";
+
+absl::StatusOr<Calls::Write> plan_opening(const Context& context, const v1::ChangeRequest& request) {
+  const Vm* vm = context.fleet.vm(request.name());
+  if (!vm) return no_such_vm(request.name(), context);
+  if (absl::Status status = check_has_console(*vm); !status.ok()) return status;
+  if (!is_of_same_vm(request.etag(), *vm, context)) return has_changed("VM", vm->name);
+  return Calls::Write{.names = {vm->name}, .vm_ids = {vm->record.id()}};
+}
+
+absl::StatusOr<const Vm*> vm_of_session(const std::string& session, const Caller& caller, const Fleet& fleet) {
+  const Receipt* receipt = find(fleet.receipts(), session);
+  if (!receipt || receipt->record.entry().call() != kOpenConsole || receipt->record.refusal_code() != 0 ||
+      receipt->record.entry().caller() != caller.value) {
+    return absl::NotFoundError("you have no such session, or it has expired; open the console again");
+  }
+  if (const Vm* vm = vm_of(receipt->record, 0, fleet)) return vm;
+  return absl::NotFoundError(fmt::format("VM {} has been deleted", receipt->record.names(0)));
+}
+
+}  // namespace
+
+void Api::open_console(const Caller& caller, v1::ChangeRequest request, Reply<v1::ConsoleSession> reply) {
+  if (request.idempotency_key().empty()) request.set_idempotency_key(fmt::format("{:016x}", parts_.context.new_id()));
+  v1::ConsoleSession session;
+  session.set_id(request.idempotency_key());
+  parts_.calls.change(
+      {caller, kOpenConsole, request}, std::move(reply),
+      [this, request] { return plan_opening(parts_.context, request); }, [session](const auto&) { return session; });
+}
+
+// An open session goes on while the store is away.
+void Api::use_console(const Caller& caller, v1::UseConsoleRequest request, Reply<v1::UseConsoleResponse> reply) {
+  // The caller's certificate may be revoked while a read waits.
+  const auto check_again = parts_.calls.queue().running_for().check_again;
+  reply = [check_again, reply = std::move(reply)](absl::StatusOr<v1::UseConsoleResponse> answer) {
+    const absl::Status status = check_again();
+    status.ok() ? reply(std::move(answer)) : reply(status);
+  };
+  const auto use = [this, caller, request, reply](const absl::Status& status) {
+    if (!status.ok()) return reply(status);
+    const absl::StatusOr<const Vm*> vm = vm_of_session(request.session(), caller, parts_.context.fleet);
+    vm.ok() ? parts_.consoles.ask(**vm, request, reply) : reply(vm.status());
+  };
+  const absl::StatusOr<const Vm*> vm = vm_of_session(request.session(), caller, parts_.context.fleet);
+  vm.ok() && check_has_console(**vm).ok() ? use(check_again()) : parts_.calls.when_fresh(use);
+}
+
+}  // namespace baton::control

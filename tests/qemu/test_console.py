@@ -1,0 +1,113 @@
+"""A real guest's console, from a machine that has only a certificate."""
+
+import contextlib
+import re
+import subprocess
+
+import pytest
+from support.api import Api
+from support.certificates import issue
+from support.cluster import PROGRAMS, environment, eventually
+from support.real_guests import PATIENT, Guest, fill_with_images
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path_factory):
+    return start_cluster("--images", fill_with_images(tmp_path_factory.mktemp("images")), "--controller-count", 2)
+
+
+class Session:
+    def __init__(self, process, screen):
+        self.process, self._screen = process, screen
+
+    def type(self, text):
+        self.process.stdin.write(text)
+        self.process.stdin.flush()
+
+    def screen(self):
+        return self._screen.read_text(errors="replace")
+
+    def await_text(self, text):
+        eventually(lambda: text in self.screen() or self.process.poll() is not None, f"the console to show {text}")
+        assert text in self.screen()
+
+
+@contextlib.contextmanager
+def attached(cluster, folder, certificates=None):
+    folder.mkdir(exist_ok=True)
+    access = ("--controllers", ",".join(cluster.controllers), "--certs", certificates or cluster.operator)
+    command = [PROGRAMS / "baton", *access, "--timeout", "2m", "vm", "console", "db"]
+    elsewhere = environment(HOME=str(folder), XDG_STATE_HOME=str(folder))
+    with (
+        open(folder / "screen", "w") as screen,
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=screen, stderr=screen, text=True, env=elsewhere) as run,
+    ):
+        try:
+            yield Session(run, folder / "screen")
+        finally:
+            run.kill()
+
+
+def test_a_session_follows_its_guest_and_loses_or_repeats_no_byte_either_way(cluster, tmp_path):
+    guest = Guest(cluster, "db")
+    guest.stat()
+    with attached(cluster, tmp_path / "first") as session:
+        session.type("stty -echo; echo ready $((6 * 7)); sed 's/^/</; s/$/>/'\n")
+        session.await_text("ready 42")
+        typed = 0
+        for host in ("host-1", "host-2", "host-0"):
+            with cluster.background("migrate", "db", "--to", host, *PATIENT) as move:
+                while move.poll() is None:
+                    session.type("".join(f"{number}\n" for number in range(typed, typed + 100)))
+                    typed += 100
+                    # Some is always on its way, but a terminal's buffer never overflows.
+                    session.await_text(f"<{typed - 100}>")
+                assert move.returncode == 0
+        session.await_text(f"<{typed - 1}>")
+        assert re.findall(r"<(\d+)>", session.screen()) == [str(number) for number in range(typed)]
+
+
+def test_its_history_moves_with_it_and_a_session_outlasts_an_agent_a_controller_and_a_restart(cluster, tmp_path):
+    guest = Guest(cluster, "db")
+    guest.stat()
+    assert guest.succeeds("echo before $((6 * 7))")
+    cluster.run("migrate", "db", "--to", "host-1", *PATIENT)
+    eventually(lambda: b"before 42" in guest.console_log().read_bytes(), "the new host's log to have it")
+    with attached(cluster, tmp_path) as session:
+        session.await_text("before 42")
+        for number, part in enumerate(("host-1", "controller-0")):
+            cluster.restart(part)
+            session.type(f"echo after $((1 + {number}))\n")
+            session.await_text(f"after {1 + number}")
+        cluster.run("vm", "restart", "db", "--timeout", "2m")
+        session.await_text("has been started again")
+        cluster.run("vm", "stop", "db", "--force")
+        assert session.process.wait() == 0 and "db has stopped" in session.screen()
+    assert "is not running" in cluster.run("vm", "console", "db", input="", status=4).stderr
+
+
+def test_only_an_operator_gets_in_and_a_revocation_ends_the_session(cluster, tmp_path):
+    Guest(cluster, "db").stat()
+    with attached(cluster, tmp_path / "viewer", cluster.viewer) as session:
+        assert session.process.wait() != 0 and "operator" in session.screen()
+    with attached(cluster, tmp_path / "eve", issue(cluster.dir / "certs", "operator", "eve")) as session:
+        session.await_text("built-in shell")
+        assert ("operator:eve", "OpenConsole", "db") in [
+            (entry.caller, entry.call, entry.subject) for entry in Api(cluster).ListAudit().entries
+        ]
+        cluster.run("revoke", "operator:eve")
+        assert session.process.wait() != 0
+
+
+def test_a_guest_that_floods_a_session_which_does_not_read_runs_and_moves(cluster):
+    guest = Guest(cluster, "db")
+    guest.stat()
+    api = Api(cluster)
+    session = api.OpenConsole(name="db", etag=api.GetVm(name="db").etag).id
+    first = api.UseConsole(session=session)
+    assert api.refusal("UseConsole", session=session, input=bytes(4097))[0] == "INVALID_ARGUMENT"
+    guest.type("yes")
+    eventually(lambda: api.UseConsole(session=session).output_offset > 0, "the oldest output to be dropped")
+    cluster.run("migrate", "db", *PATIENT)
+    moved = api.UseConsole(session=session, stream=first.stream)
+    assert moved.stream == first.stream and moved.output_offset > 0 and len(moved.output) == 4096
