@@ -11,11 +11,19 @@ class ConsoleTest : public Rig {
  protected:
   void SetUp() override {
     start_controllers(2);
-    for (const char* name : {"a", "b"}) add_host(name, {.backends = {"qemu"}, .features = {}});
+    for (const char* name : {"a", "b"}) {
+      PuppetHost& added = add_host(name, {.backends = {"qemu"}});
+      for (const char* feature : {"machine:pc-q35-10.0", "cpu:qemu64", "hardware:1", "hardware:2"})
+        added.spec.add_features(feature);
+      added.restart();
+    }
+    wait(1s);
     add_guest();
     session = call(&Api::open_console, named("db") + etag_of_vm("db")).value().id();
   }
-  void add_guest() { add_vm("db", "a", parse<v1::VmSpec>("memory_bytes: 134217728 backend: 'qemu' qemu { kernel: 'k' }")); }
+  void add_guest() {
+    add_vm("db", "a", parse<v1::VmSpec>("memory_bytes: 134217728 backend: 'qemu' qemu { kernel: 'k' }"));
+  }
   absl::StatusOr<v1::UseConsoleResponse> use() { return call(&Api::use_console, "session: '" + session + "'"); }
   void begin_use(Reply<v1::UseConsoleResponse> reply) {
     asked->controller.api().use_console(caller, parse<v1::UseConsoleRequest>("session: '" + session + "'"),
@@ -27,7 +35,7 @@ class ConsoleTest : public Rig {
 
 TEST_F(ConsoleTest, EveryControllerReachesTheHostEvenWithoutTheStore) {
   wait(100ms);
-  store.weather = {.unavailable = 1};
+  store.weather = {.lost_requests = 1};
   for (Node& node : nodes) {
     asked = &node;
     EXPECT_EQ(use().value().output(), "a");

@@ -1,4 +1,5 @@
 // Trying a rollout's failed host again.
+#include "control/state/timelines.h"
 #include "tests/control/rollout_rig.h"
 
 namespace baton::control {
@@ -99,6 +100,30 @@ TEST_F(RetryTest, AHostThatNoWorkerHasHadIsEmptiedAgain) {
   retry("h2").value();
   work();
   EXPECT_THAT(maintained, SizeIs(3));
+}
+
+TEST_F(RetryTest, AHostBringsTheLeaseOfItsRetryBackToABackupThatHasItAsFailed) {
+  add_fleet(1, 1, 0);
+  start("max_hosts: 1");
+  fail_a_host();
+  const store::Entry failed = store.entries().at(keys::kRolloutStep + "r/h0");
+  retry("h0").value();
+  call(&Api::resume_rollout, named("r")).value();
+  wait(2s);
+  const Taken again = take();
+  wait(2s);
+
+  for (Node& node : nodes) node.kill();
+  store.write({.puts = {{keys::kRolloutStep + "r/h0", failed.value}}});
+  const store::Entry entry = store.entries().at(keys::kCluster);
+  store.write(begin_timeline(without_generation(parse_cluster_record(entry)), entry.revision, entry.revision));
+  start_controller();
+  wait(8s);
+  // It stops once it has begun a generation.
+  nodes.back().kill();
+  asked = &start_controller();
+  wait(20s);
+  EXPECT_TRUE(call(&Api::renew_rollout_lease, lease_of(again)).ok());
 }
 
 TEST_F(RetryTest, OnlyAFailedHostOfARolloutThatWasNotCancelledIsTriedAgain) {

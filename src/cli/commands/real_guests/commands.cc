@@ -82,7 +82,8 @@ void add_console(CLI::App& vm, Context& context) {
     }
   });
   add_text(command, "VM", &arguments.vm, "Its name")->required();
-  command.add_option("--run-dir", arguments.run_dir, "Its agent's: on the guest's host, attach without the controllers")
+  command
+      .add_option("--run-dir", arguments.run_dir, "Its agent's: on the guest's host, attach without the controllers")
       ->type_name("DIR");
 }
 
