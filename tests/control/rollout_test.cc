@@ -364,6 +364,21 @@ TEST_F(RolloutTest, ADeadWorkersHostGoesToAnotherOnceItsLeaseEndsAndItIsSafe) {
   EXPECT_TRUE(report(second).ok());
 }
 
+TEST_F(RolloutTest, ALeaseLastsItsTimeThoughItsControllerHadALateEstimateOfTheClusterTime) {
+  add_fleet(3, 1, 0);
+  start("max_hosts: 1");
+  wait(20s);
+  const std::string key = keys::kRolloutStep + "r/" + take("lease_ms: 10000").host();
+  cluster::RolloutStepRecord step;
+  step.ParseFromString(store.entries().at(key).value);
+  step.set_renewed_at(step.renewed_at() - 15'000);
+  store.write({.puts = {{key, step.SerializeAsString()}}});
+  wait(9s);
+  EXPECT_EQ(take().host(), "");
+  wait(2s);
+  EXPECT_EQ(take().host(), "h0");
+}
+
 TEST_F(RolloutTest, WorkThatMayOutlastItsLeaseHoldsItsHostUntilItHasEnded) {
   add_fleet(2, 1, 0);
   start("max_hosts: 1");

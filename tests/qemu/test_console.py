@@ -52,13 +52,13 @@ def test_a_session_follows_its_guest_and_loses_or_repeats_no_byte_either_way(clu
     guest = Guest(cluster, "db")
     guest.stat()
     with attached(cluster, tmp_path / "first") as session:
-        session.type("stty -echo; echo ready $((6 * 7)); sed 's/^/</; s/$/>/'\n")
+        session.type("stty -echo; echo ready $((6 * 7)); cat\n")
         session.await_text("ready 42")
         typed = 0
         for host in ("host-1", "host-2", "host-0"):
             with cluster.background("migrate", "db", "--to", host, *PATIENT) as move:
                 while move.poll() is None:
-                    session.type("".join(f"{number}\n" for number in range(typed, typed + 100)))
+                    session.type("".join(f"<{number}>\n" for number in range(typed, typed + 100)))
                     typed += 100
                     # Some is always on its way, but a terminal's buffer never overflows.
                     session.await_text(f"<{typed - 100}>")

@@ -29,7 +29,7 @@ const Host* ReadyHosts::choose(const Rollout& rollout, uint64_t draw) const {
       if (contested && offered_.contains(&host)) continue;
       if (some_are_taken && ready->lease_ends_at == 0 && has_too_many_out(rollout, host)) continue;
       const RolloutStep& step = rollout.step(host.name);
-      if (may_outlast_lease(step)) continue;
+      if (may_outlast_lease(step) || lease_left(step, context_.clock) > 0s) continue;
       // READY is only what the planner last saw.
       if (!has_cordon(host, step.record.drain()) || (step.record.lease().empty() && !rollout.selects(host))) continue;
       if (reboot_hazard(host, context_, reports_) != RebootHazard::kNone) continue;

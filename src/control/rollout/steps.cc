@@ -72,7 +72,10 @@ std::string new_lease(Context& context) {
 
 Duration lease_left(const RolloutStep& step, const ClusterClock& clock) {
   if (step.record.state() != v1::RolloutHost::READY) return {};
-  return std::max<Duration>(from_ms(step.record.lease_ms()) - clock.since(step.record.renewed_at()), 0s);
+  // The controller that renewed it may have had a late estimate of the cluster time. Nothing bounds how late.
+  Duration age = clock.since(step.record.renewed_at());
+  if (step.record.work() != v1::WORK_HAS_ENDED) age = std::min(age, clock.since(step.seen_at));
+  return std::max<Duration>(from_ms(step.record.lease_ms()) - age, 0s);
 }
 
 bool may_outlast_lease(const RolloutStep& step) {

@@ -16,6 +16,7 @@ Duration unclamped(uint64_t ms) {
 ClusterClock::ClusterClock(Fleet& fleet, const Timers& timers, uint64_t instance)
     : fleet_(fleet), timers_(timers), instance_(instance), offset_(-local()), last_reading_at_(timers.now()) {
   fleet.add_listener(*this);
+  fleet.local_now = [&timers] { return timers.now(); };
 }
 
 uint64_t ClusterClock::now_ms() const {

@@ -28,6 +28,8 @@ class ClusterClock : public Fleet::Listener {
   cluster::ClusterTime now() const;
   // Zero for a time that is still to come.
   Duration since(uint64_t cluster_ms) const;
+  // On this controller's monotonic clock, which never jumps as its estimate can.
+  Duration since(Time local_time) const { return timers_.now() - local_time; }
   // How far this controller's wall clock is ahead of the planner's. It is only reported.
   Duration wall_skew() const;
 

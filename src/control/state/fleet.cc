@@ -585,7 +585,7 @@ void Fleet::apply_rollout_step(const std::string& path, const std::string* value
   Rollout& rollout = rollouts_[name];
   if (revision <= rollout.step(host.name).revision) return;
   rollout_records_ -= rollout.steps.size();
-  rollout.set_step(host.name, value, revision);
+  rollout.set_step(host.name, value, revision, local_now());
   rollout_records_ += rollout.steps.size();
   if (rollout.revision == 0 && rollout.steps.empty()) rollouts_.erase(name);
   const bool maintenance_changed = match_rollouts(host);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -228,6 +229,9 @@ class Fleet : public store::Store::Follower {
   };
   // By the order of a moment, so oldest first.
   using Timeline = std::set<std::pair<uint64_t, std::string>>;
+
+  // The controller's monotonic clock.
+  std::function<Time()> local_now = [] { return Time{}; };
 
   void add_listener(Listener& listener) { listeners_.push_back(&listener); }
 

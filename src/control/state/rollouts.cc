@@ -118,12 +118,13 @@ void Rollout::on_record() {
   forget_old_reports(*this);
 }
 
-void Rollout::set_step(const std::string& host, const std::string* value, Revision at) {
+void Rollout::set_step(const std::string& host, const std::string* value, Revision at, Time now) {
   RolloutStep& step = steps[host];
   index_step(*this, host, step.record, false);
   if (!value) return void(steps.erase(host));
   step.record.ParseFromString(*value);
   step.revision = at;
+  step.seen_at = now;
   if (!RolloutHost::State_IsValid(step.record.state())) step.record.set_state(RolloutHost::FAILED);
   if (step.record.state() == RolloutHost::DONE) last_done = std::max(last_done, at);
   index_step(*this, host, step.record, true);

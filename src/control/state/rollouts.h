@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "base/units.h"
 #include "baton/control.pb.h"
 #include "store/store.h"
 
@@ -18,6 +19,8 @@ struct Host;
 struct RolloutStep {
   cluster::RolloutStepRecord record;
   store::Revision revision = 0;
+  // When this controller learned of that revision, on its own monotonic clock.
+  Time seen_at{};
 };
 
 struct Rollout {
@@ -99,7 +102,7 @@ struct Rollout {
 
   void on_record();
   // A null `value` erases.
-  void set_step(const std::string& host, const std::string* value, store::Revision at);
+  void set_step(const std::string& host, const std::string* value, store::Revision at, Time now);
   // After a change to the host, its step or the rollout's record.
   void index(const Host& host);
   bool has_yet_to_begin(const std::string& host) const;
