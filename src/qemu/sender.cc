@@ -29,10 +29,6 @@ constexpr Bytes kMachineState = 384_KiB;
 // digest instead, so QEMU is told here, and no return path crosses the network.
 constexpr std::array<uint8_t, 8> kLoaded{0, 1, 0, 4, 0, 0, 0, 0};
 
-bool is_over(const std::string& status) {
-  return status == "completed" || status == "cancelled" || status == "failed";
-}
-
 // QEMU would otherwise fetch them from KVM after it has last read the dirty log. If a vCPU's thread is preempted as it
 // does, KVM notes that in the guest's record of stolen time. That write is harmless to lose, but fails a comparison, as
 // it does the digest if it comes between the hashing of that page and its sending.
@@ -71,6 +67,10 @@ void Sender::on_wake() {
   }
   if (mode_ == Mode::kSaving) continue_switchover();
   if (pages_) follow_pages();
+  if (mode_ == Mode::kSaving && awaits_last_writes_ && has_marked_last_writes()) {
+    awaits_last_writes_ = false;
+    report();
+  }
   if (mode_ == Mode::kParking && (is_parked() || !machine_.running())) mode_ = Mode::kPrecopy;
   if (mode_ == Mode::kSaving && !pages_) receive_unasked();
   if (read_) serve_read();
@@ -85,7 +85,7 @@ void Sender::on_wake() {
   receive_unasked();
   saved_ = {};
   if (has_begun_ && std::exchange(owes_cancel_, false)) machine_.monitor().post({.name = "migrate_cancel"});
-  if (!is_over(machine_.migration())) return;
+  if (!machine_.has_migration_ended()) return;
   machine_.shim().withdraw();
   if (!socket_) mode_ = Mode::kIdle;
 }
@@ -113,6 +113,11 @@ void Sender::follow_pages() {
   if (scan_began_ && !pages_->is_scanning()) on_scanned();
   const bool waits_for_qemu = (read_ || query_waits_) && mode_ != Mode::kSaving;
   if (waits_for_qemu && now >= counted_at_ + kCountEvery && machine_.monitor().idle()) count();
+}
+
+// QEMU reads its logs again only once it has named nearly all that they had.
+bool Sender::has_marked_last_writes() const {
+  return (continued_ || machine_.passes() >= passes_before_saving_ + 2) && !pages_->is_scanning();
 }
 
 void Sender::scan() {
@@ -180,6 +185,8 @@ void Sender::start_streams() {
   images_ = {};
   name_check_.emplace(machine_.images());
   stream_.emplace(shared_);
+  // The destination begins once the source has ended, and is taken to be as fast.
+  time_to_compare_ = 2 * MemoryDigest::time_for(machine_.memory_to_compare(), machine_.spec().memory_bytes());
   machine_.halts().read_firmware_log(machine_.monitor());
   if (destination_takes_pages_ && can_name_pages_ && shares_memory(machine_.spec().qemu()) &&
       machine_.shim().is_loaded()) {
@@ -187,6 +194,7 @@ void Sender::start_streams() {
   } else {
     Descriptor far_end;
     std::tie(socket_, far_end) = hypervisor::socket_pair();
+    machine_.on_memory_in_stream();
     machine_.migrate("migrate", far_end);
   }
   has_begun_ = !pages_;
@@ -234,7 +242,7 @@ void Sender::close() {
 
 // Every way out of a pause comes through here, unless the guest leaves.
 void Sender::resume() {
-  pausing_ = false;
+  pausing_ = awaits_last_writes_ = false;
   for (Nic& nic : machine_.nics()) nic.stop_recording();
   machine_.resume();
 }
@@ -279,6 +287,7 @@ void Sender::prepare_to_stop() {
 Time Sender::stop() {
   const Time asked_at = Time::clock::now();
   machine_.stop();
+  awaits_last_writes_ = pages_.has_value();
   report();
   return asked_at;
 }
@@ -374,6 +383,7 @@ void Sender::save() {
   }
   if (pages_) pages_->begin_stop_copy();
   mode_ = Mode::kSaving;
+  passes_before_saving_ = machine_.passes();
   on_wake();
 }
 
@@ -413,13 +423,15 @@ std::optional<vm::Stopped> Sender::saved() {
 }
 
 Duration Sender::time_to_load() const {
-  return qemu::time_to_load(machine_.spec().qemu(), std::string_view(machine_.accelerator()) == kEmulation);
+  const bool emulated = std::string_view(machine_.accelerator()) == kEmulation;
+  return qemu::time_to_load(machine_.spec().qemu(), emulated) + time_to_compare_;
 }
 
 vm::DeviceStatus& Sender::report() {
   vm::DeviceStatus& status = *statuses_.add_devices();
   status.set_device(stream_number(shared_));
   status.set_offset(stream_->offset());
+  status.set_awaits_last_writes(awaits_last_writes_);
   const Bytes known = Bytes{unread().size()} + (pages_ ? pages_->unmarked() : Bytes{});
   if (mode_ == Mode::kSaving) {
     status.set_dirty_bytes(known.count());
