@@ -9,6 +9,8 @@ from support.api import Api
 from support.certificates import issue
 from support.cluster import PROGRAMS, environment, eventually
 from support.real_guests import PATIENT, Guest, fill_with_images
+from support.releases import LAST_RELEASE, needs_release, programs_of
+from support.upgrade import command_line_of, upgrade_control_plane, upgrade_host
 
 
 @pytest.fixture
@@ -111,3 +113,19 @@ def test_a_guest_that_floods_a_session_which_does_not_read_runs_and_moves(cluste
     cluster.run("migrate", "db", *PATIENT)
     moved = api.UseConsole(session=session, stream=first.stream)
     assert moved.stream == first.stream and moved.output_offset > 0 and len(moved.output) == 4096
+
+
+@needs_release(LAST_RELEASE)
+def test_a_guest_of_the_last_release_has_one_once_it_has_moved(start_cluster, tmp_path):
+    with command_line_of(programs_of(LAST_RELEASE)):
+        cluster = start_cluster("--images", fill_with_images(tmp_path), "--hosts", 2)
+        Guest(cluster, "db").stat()
+    upgrade_control_plane(cluster)
+    assert "agent is of 0.3.0" in cluster.run("vm", "console", "db", input="", status=4).stderr
+    for host in ("host-0", "host-1"):
+        upgrade_host(cluster, host)
+    assert "process is of 0.3.0" in cluster.run("vm", "console", "db", input="", status=4).stderr
+    cluster.run("migrate", "db", *PATIENT)
+    with attached(cluster, tmp_path / "session") as session:
+        session.type("echo moved $((6 * 7))\n")
+        session.await_text("moved 42")

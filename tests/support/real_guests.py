@@ -105,8 +105,9 @@ class Guest:
         return bool(self._try_to_ask("stat", None))
 
     def type(self, command):
-        """Its shell must have started."""
-        self.cluster.run("vm", "console", self.name, input=f"{command}\n")
+        """Its shell must have started. Its process may be of 0.3.0, and its agent may be away."""
+        run_dir = self.cluster.dir / self.shown()["host"] / "run"
+        self.cluster.run("vm", "console", self.name, "--run-dir", run_dir, input=f"{command}\n")
 
     def begin(self, command):
         """Returns a function that waits for the command to end, on any host, and says whether it succeeded."""

@@ -128,7 +128,7 @@ std::string outcome(const v1::Rollout& rollout) {
 }
 
 std::string limits_of(const v1::Rollout& rollout) {
-  const std::string text = fmt::format("Its limits are {}.\n", summary(rollout.limits()));
+  std::string text = fmt::format("Its limits are {}.\n", summary(rollout.limits()));
   if (rollout.places_taken() <= rollout.limits().max_hosts()) return text;
   return text +
          fmt::format("It begins no host until enough of the {} that are out are back.\n", rollout.places_taken());

@@ -15,7 +15,7 @@ class RetryTest : public RolloutTest {
     return call(&Api::report_rollout_host, "rollout: 'r' retry: true host: '" + host + "'");
   }
   std::string fail_a_host() {
-    const std::string name = report(take(), "FAILED")->name();
+    std::string name = report(take(), "FAILED")->name();
     wait(2s);
     return name;
   }
