@@ -10,7 +10,7 @@ from support.certificates import issue
 from support.cluster import PROGRAMS, environment, eventually
 from support.real_guests import PATIENT, Guest, fill_with_images
 from support.releases import LAST_RELEASE, needs_release, programs_of
-from support.upgrade import command_line_of, upgrade_control_plane, upgrade_host
+from support.upgrade import command_line_of, upgrade, upgrade_control_plane
 
 
 @pytest.fixture
@@ -123,7 +123,7 @@ def test_a_guest_of_the_last_release_has_one_once_it_has_moved(start_cluster, tm
     upgrade_control_plane(cluster)
     assert "agent is of 0.3.0" in cluster.run("vm", "console", "db", input="", status=4).stderr
     for host in ("host-0", "host-1"):
-        upgrade_host(cluster, host)
+        upgrade(cluster, host, until="attached")
     assert "process is of 0.3.0" in cluster.run("vm", "console", "db", input="", status=4).stderr
     cluster.run("migrate", "db", *PATIENT)
     with attached(cluster, tmp_path / "session") as session:
