@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "base/units.h"
 #include "baton/control.pb.h"
 #include "store/store.h"
 
@@ -18,6 +19,8 @@ struct Host;
 struct RolloutStep {
   cluster::RolloutStepRecord record;
   store::Revision revision = 0;
+  // When this controller learned of that revision, on its own monotonic clock.
+  Time seen_at{};
 };
 
 struct Rollout {
@@ -54,6 +57,7 @@ struct Rollout {
   // Pending and blocked hosts. No rack's set is empty.
   std::map<std::string, std::set<std::string>> waiting_by_rack;
   std::map<uint32_t, uint32_t> failures_by_round;
+  std::set<std::string> awaiting_retry;
   // Those that were reported done, and whose agents have not answered since.
   std::set<std::string> awaiting_agents;
   // Those and the done ones that are unreachable, unless they are fenced or removed. The maintenance may have broken
@@ -80,6 +84,7 @@ struct Rollout {
   const v1::Rollout& stored() const { return record.rollout(); }
   // HALTED is never stored. It follows from the steps, so it holds from the very write that fails a host.
   v1::Rollout::State state() const;
+  uint32_t failures() const;
   bool is_over() const { return stored().state() >= v1::Rollout::FINISHED; }
   // An empty one, of revision 0, if the host has none.
   const RolloutStep& step(const std::string& host) const;
@@ -90,14 +95,14 @@ struct Rollout {
   size_t places_taken(const std::string& rack) const;
   // In `ready`. Workers hold this one and all after it.
   auto first_held(uint64_t now_ms) const { return ready.lower_bound({.lease_ends_at = now_ms + 1}); }
-  size_t reports_of_pace() const { return kWindowsOfPace * stored().limits().max_hosts(); }
+  size_t reports_of_pace() const { return kWindowsOfPace * std::max(stored().limits().max_hosts(), 1u); }
   bool selects(const Host& host) const;
   // The cluster time from which it has done so.
   uint64_t selected_at(const Host& host) const;
 
   void on_record();
   // A null `value` erases.
-  void set_step(const std::string& host, const std::string* value, store::Revision at);
+  void set_step(const std::string& host, const std::string* value, store::Revision at, Time now);
   // After a change to the host, its step or the rollout's record.
   void index(const Host& host);
   bool has_yet_to_begin(const std::string& host) const;
