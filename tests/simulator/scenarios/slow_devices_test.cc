@@ -112,7 +112,8 @@ TEST(SlowDevices, ADrainFeedsThemWhileEarlierVmsMemoryWaits) {
   EXPECT_LT(drain_six_of(with_slow_devices(0, 1ms, 0).spec), 3400ms);
 }
 
-// Each VM's devices load for nearly as long as the link needs for all six, so one that is opened late ends the drain late.
+// Each VM's devices load for nearly as long as the link needs for all six, so one that is opened late ends the drain
+// late.
 TEST(SlowDevices, ADrainOpensTheirAttemptsAsSoonAsOneHasBeenTimed) {
   constexpr size_t kSources = 4;
   v1::VmSpec spec = with_slow_devices(30, 50ms, 60).spec;
