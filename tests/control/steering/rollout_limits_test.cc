@@ -49,7 +49,29 @@ TEST_F(RolloutLimitsTest, ALowerLimitTakesNoHostBackAndBeginsNoneUntilItIsMet) {
   }
 }
 
-TEST_F(RolloutLimitsTest, TheAnswerCountsEveryHostThatTheOldLimitBeganThoughTheMirrorLags) {
+TEST_F(RolloutLimitsTest, TheAnswerCountsAHostThatWasBegunWhileItsControllerLagged) {
+  add_fleet(3, 1, 0);
+  const auto select = [this](const std::string& host) {
+    call(&Api::set_host_labels, "selector { hosts: '" + host + "' } set { key: 'wave' value: '1' }").value();
+  };
+  select("h0");
+  call(&Api::start_rollout, "name: 'r' selector { labels { key: 'wave' value: '1' } } limits { max_hosts: 3 }").value();
+  wait(2s);
+  asked = &planner();
+  Node& lagging = other_than(planner());
+  const auto request = parse<v1::UpdateRolloutRequest>(named("r") + "max_hosts: 1" + etag_of_cluster());
+  lagging.store->set_lag(900ms);
+  uint32_t held = 0;
+  lagging.controller.api().update_rollout(caller, request,
+                                          [&](const auto& answer) { held = answer.value().places_taken(); });
+  wait(10ms);
+  select("h1");
+  wait(5s);
+  ASSERT_EQ(stored_under(keys::kCordon), 2);
+  EXPECT_EQ(held, 2);
+}
+
+TEST_F(RolloutLimitsTest, NoHostIsBegunOnceALimitOfZeroIsConfirmed) {
   add_fleet(40, 1, 0);
   call(&Api::start_rollout, kAll + zone(0) + "limits { max_hosts: 0 }").value();
   asked = &other_than(planner());
