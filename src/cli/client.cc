@@ -95,6 +95,11 @@ std::vector<Item> gather(v1::Page& page, size_t limit, google::protobuf::Repeate
 
 }  // namespace
 
+std::string new_idempotency_key() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
+}
+
 Client::Client(const Access& access, Duration patience)
     : controllers_(access.controllers), certs_(access.certs), patience_(patience) {
   read_certificates();
@@ -304,6 +309,17 @@ std::vector<v1::Migration> Client::list(v1::ListMigrationsRequest request, size_
 std::vector<v1::Drain> Client::list(v1::ListDrainsRequest request, size_t limit) {
   return gather(*request.mutable_page(), limit, &v1::ListDrainsResponse::mutable_drains,
                 [&] { return call(&Stub::ListDrains, request); });
+}
+
+std::vector<v1::Rollout> Client::list_rollouts() {
+  v1::Page page;
+  return gather(page, SIZE_MAX, &v1::ListRolloutsResponse::mutable_rollouts,
+                [&] { return call(&Stub::ListRollouts, page); });
+}
+
+std::vector<v1::RolloutHost> Client::list(v1::ListRolloutHostsRequest request, size_t limit) {
+  return gather(*request.mutable_page(), limit, &v1::ListRolloutHostsResponse::mutable_hosts,
+                [&] { return call(&Stub::ListRolloutHosts, request); });
 }
 
 std::vector<v1::AuditEntry> Client::list_audit(size_t limit) {

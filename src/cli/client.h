@@ -23,6 +23,8 @@ struct Access {
   std::string certs;
 };
 
+std::string new_idempotency_key();
+
 // A failure is thrown as an Error.
 class Client {
  public:
@@ -77,6 +79,8 @@ class Client {
   std::vector<v1::Vm> list(v1::ListVmsRequest request, size_t limit);
   std::vector<v1::Migration> list(v1::ListMigrationsRequest request, size_t limit);
   std::vector<v1::Drain> list(v1::ListDrainsRequest request, size_t limit);
+  std::vector<v1::Rollout> list_rollouts();
+  std::vector<v1::RolloutHost> list(v1::ListRolloutHostsRequest request, size_t limit);
   std::vector<v1::AuditEntry> list_audit(size_t limit);
   std::vector<v1::Revocation> list_revocations(size_t limit);
 

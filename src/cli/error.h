@@ -18,6 +18,8 @@ enum class Exit {
   // No answer came, so a change may or may not have been made.
   kUnreachable = 5,
   kNotAllowed = 6,
+  // What was printed lacks the cells that did not answer.
+  kPartial = 7,
 };
 
 class Error : public std::runtime_error {

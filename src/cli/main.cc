@@ -28,7 +28,7 @@ Exit status:
   0  done                                     4  refused as things stand
   1  it failed, or a host is not safe         5  no answer: the outcome is unknown
   2  bad input                                6  your certificate does not allow it
-  3  not found)";
+  3  not found                                7  the answer lacks a cell of the zone)";
 
 // Help without CLI11's notes on which flags need or exclude which; the errors say so where it matters.
 class PlainHelp : public CLI::Formatter {
@@ -62,6 +62,14 @@ void add_global_flags(CLI::App& app, Context::Flags& flags) {
                           "Use these controllers, in turn, instead of a local cluster")
       ->allow_extra_args(false)
       ->envname("BATON_CONTROLLERS");
+  app.add_option("--zone", flags.zone, "Instead, use all the cells that this file describes")
+      ->type_name("FILE")
+      ->check(not_empty())
+      ->envname("BATON_ZONE");
+  settings::add_list(app, "--cell", flags.cells, "Only these cells of the zone", settings::problem_with_name)
+      ->type_name("NAME")
+      ->allow_extra_args(false)
+      ->envname("BATON_CELL");
   CLI::Option* certs = app.add_option("--certs", flags.certs, "The directory of your certificate")
                            ->type_name("DIR")
                            ->envname("BATON_CERTS");
@@ -127,6 +135,7 @@ Exit run(int argc, char** argv) {
   app.formatter(std::make_shared<PlainHelp>())->group("Commands");
   add_global_flags(app, context.flags);
   add_cluster_commands(app, context);
+  add_zone_commands(app, context);
   add_record_commands(app, context);
   add_host_commands(app, context);
   add_rack_commands(app, context);
@@ -141,6 +150,7 @@ Exit run(int argc, char** argv) {
   add_completion_command(app, context);
   add_max_age(app, context.flags);
   settings::add_standard_flags(app);
+  context.subjects = [&app] { return subjects_of(*innermost(app).second); };
 
   try {
     app.parse(argc, argv);

@@ -28,7 +28,7 @@ void add_rack_list(CLI::App& rack, Context& context) {
   using Arguments = Listing<v1::ListRacksRequest>;
   CLI::App& command = add_command(rack, "list", "List racks, with their uplinks and caps", {"baton rack list"});
   auto& arguments = on_run<Arguments>(command, [&](const Arguments& given) {
-    context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
+    context.show_list([&](Client& client) { return client.list(given.request, given.limit); }, given.limit);
   });
   add_limit(command, arguments.limit);
 }
@@ -37,8 +37,15 @@ void add_rack_set(CLI::App& rack, Context& context) {
   using Request = v1::SetRackBandwidthRequest;
   CLI::App& command = add_command(rack, "set", "Declare the capacity of racks' uplinks, or cap migrations over them",
                                   {"baton rack set rack-0 rack-1 --uplink-rate 100Gbit/s --cap 40Gbit/s"});
-  auto& request =
-      on_run<Request>(command, [&](const Request& given) { set_bandwidth(context, &Stub::SetRackBandwidth, given); });
+  auto& request = on_run<Request>(command, [&](const Request& given) {
+    v1::HostSelector racks;
+    *racks.mutable_racks() = given.racks();
+    in_each_cell(context, racks, [&](Context& cell, const v1::HostSelector& part) {
+      Request own = given;
+      *own.mutable_racks() = part.racks();
+      set_bandwidth(cell, &Stub::SetRackBandwidth, own);
+    });
+  });
   const auto add_racks = [&](const std::vector<std::string>& racks) {
     request.mutable_racks()->Add(racks.begin(), racks.end());
   };
@@ -56,7 +63,8 @@ void add_host_set_command(CLI::App& host, Context& context) {
                   {"baton host set --rack rack-0 --link-rate 25Gbit/s", "baton host set host-0 --cap 5Gbit/s"});
   auto& request = on_run<Request>(command, [&](const Request& given) {
     if (is_empty(given.selector())) throw Error(Exit::kBadInput, "say which hosts: by name, --rack or --label");
-    set_bandwidth(context, &Stub::SetHostBandwidth, given);
+    in_each_cell<Request>(
+        context, given, [](Context& cell, const Request& part) { set_bandwidth(cell, &Stub::SetHostBandwidth, part); });
   });
   add_selector(command, *request.mutable_selector());
   add_bandwidth(command, *request.mutable_bandwidth(), "--link-rate",

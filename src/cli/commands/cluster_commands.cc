@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "cli/certificate_names.h"
 #include "cli/commands/commands.h"
+#include "cli/local/local_zone.h"
 #include "cli/output/table.h"
 #include "qemu/machine/probe.h"
 #include "security/authority.h"
@@ -19,8 +20,8 @@
 namespace baton::cli {
 namespace {
 
-// A cluster that has never worked leaves nothing running. Its logs stay.
-std::vector<std::string> start_for_the_first_time(LocalCluster& cluster) {
+// A cluster or a zone that has never worked leaves nothing running. Its logs stay.
+std::vector<std::string> start_for_the_first_time(auto& cluster) {
   try {
     return cluster.start();
   } catch (const Error&) {
@@ -35,22 +36,52 @@ std::string try_real_guests() try {
   throw Error(Exit::kFailed, fmt::format("this machine cannot run real guests: {}", error.what()));
 }
 
+std::string list_of(const std::vector<std::string>& started) {
+  return started.empty() ? "nothing: it is all running" : absl::StrJoin(started, " ");
+}
+
+void up_zone(const Context& context, const ClusterShape& shape, bool exists, const std::string& real_guests) {
+  LocalZone zone = exists ? LocalZone::open(context.flags.dir) : LocalZone::create(context.flags.dir, shape);
+  const std::vector<std::string> started = exists ? zone.start() : start_for_the_first_time(zone);
+  const std::string description = LocalZone::description_in(zone.dir());
+  const std::string text = labelled({
+      {"Started", list_of(started)},
+      {"Directory", zone.dir()},
+      {"Zone", description},
+      {"Web page", "run 'baton web' for a link"},
+      {"Real guests", real_guests},
+  });
+  const nlohmann::ordered_json json{{"started", started}, {"dir", zone.dir()}, {"zone", description},
+                                    {"api", zone.api()},  {"web", zone.web()}, {"certs", zone.viewer_certs()}};
+  context.print({text, json.dump()});
+}
+
+// With one --cell, `up` and `down` are for that cell alone.
+const std::string& local_dir(Context& context) {
+  if (context.flags.cells.empty()) return context.flags.dir;
+  if (context.flags.cells.size() == 1) context.enter_cell();
+  if (context.flags.cells.size() > 1 || !context.flags.controllers.empty())
+    throw Error(Exit::kBadInput, "--cell must name one cell of a zone that 'baton up' has made");
+  return context.flags.dir;
+}
+
 void up(Context& context, const ClusterShape& shape, bool shape_given) {
-  const std::string& dir = context.flags.dir;
+  const std::string& dir = local_dir(context);
   const Descriptor lock = LocalCluster::lock(dir);
-  const bool exists = LocalCluster::exists(dir);
+  const bool exists = LocalCluster::exists(dir) || LocalZone::exists(dir);
   if (exists && shape_given) {
     throw Error(Exit::kRefused, fmt::format("{} already holds a cluster, whose shape is fixed. Run 'baton up' without "
                                             "these flags, or 'baton down' first, or use another --dir",
                                             dir));
   }
   const std::string real_guests = shape.images.empty() ? "" : try_real_guests();
+  if (shape.cells > 1 || LocalZone::exists(dir)) return up_zone(context, shape, exists, real_guests);
   LocalCluster cluster = exists ? LocalCluster::open(dir) : LocalCluster::create(dir, shape);
   const std::vector<std::string> started = exists ? cluster.start() : start_for_the_first_time(cluster);
 
   const Access access = cluster.access();
   const std::string text = labelled({
-      {"Started", started.empty() ? "nothing: it is all running" : absl::StrJoin(started, " ")},
+      {"Started", list_of(started)},
       {"Directory", cluster.dir()},
       {"Controllers", absl::StrJoin(access.controllers, ",")},
       {"Web page", "run 'baton web' for a link"},
@@ -67,13 +98,19 @@ void up(Context& context, const ClusterShape& shape, bool shape_given) {
 void add_up(CLI::App& app, Context& context) {
   CLI::App& command = add_command(app, "up", "Start a cluster on this machine, or whatever of it is not running",
                                   {"baton up", "baton up --dir /tmp/lab --hosts 6 --racks 2 --store-members 3"});
-  auto& shape = on_run<ClusterShape>(
-      command, [&](const ClusterShape& shape) { up(context, shape, !command.parse_order().empty()); });
+  auto& shape = on_run<ClusterShape>(command, [&](ClusterShape shape) {
+    if (command.count("--hosts") == 0) shape.hosts *= shape.cells;
+    if (command.count("--racks") == 0) shape.racks *= shape.cells;
+    if (std::min(shape.hosts, shape.racks) < shape.cells)
+      throw Error(Exit::kBadInput, "each cell needs a rack with a host; raise --hosts and --racks, or lower --cells");
+    up(context, shape, !command.parse_order().empty());
+  });
   const auto add_count = [&](const std::string& name, unsigned& count, const std::string& help, unsigned most) {
     command.add_option(name, count, help)->capture_default_str()->check(CLI::Range(1U, most).description(""));
   };
   add_count("--hosts", shape.hosts, "They are named host-0, host-1, ...", 200);
   add_count("--racks", shape.racks, "The hosts are dealt over rack-0, rack-1, ...", 200);
+  add_count("--cells", shape.cells, "The racks are dealt over cell-0, cell-1, ... The other defaults are for each", 10);
   add_count("--slots", shape.slots, "How many VMs a host has room for", 10'000);
   add_count("--controller-count", shape.controllers, "How many controllers", 9);
   add_count("--store-members", shape.store_members, "How many etcd members", 5);
@@ -93,18 +130,24 @@ void add_up(CLI::App& app, Context& context) {
       ->needs(images);
 }
 
+void down(const Context& context, auto cluster, bool keep) {
+  const size_t ended = cluster.stop();
+  if (!keep) cluster.remove();
+  context.print({fmt::format("Stopped every process ({}), and {} {}.\n", ended, keep ? "kept" : "deleted",
+                             printable(cluster.dir())),
+                 nlohmann::json{{"stopped", ended}, {"kept", keep}}.dump()});
+}
+
 void add_down(CLI::App& app, Context& context) {
   CLI::App& command = add_command(app, "down", "Stop the cluster on this machine, VMs included, and delete it",
                                   {"baton down", "baton down --keep && baton up"});
   auto& keep = on_run<bool>(command, [&](bool keep) {
-    const std::string& dir = context.flags.dir;
+    if (!keep && !context.flags.cells.empty())
+      throw Error(Exit::kBadInput, "a cell is deleted only with its zone; add --keep, or leave out --cell");
+    const std::string& dir = local_dir(context);
     const Descriptor lock = std::filesystem::exists(dir) ? LocalCluster::lock(dir) : Descriptor{};
-    LocalCluster cluster = LocalCluster::open_to_stop(dir);
-    const size_t ended = cluster.stop();
-    if (!keep) cluster.remove();
-    context.print({fmt::format("Stopped every process ({}), and {} {}.\n", ended, keep ? "kept" : "deleted",
-                               printable(cluster.dir())),
-                   nlohmann::json{{"stopped", ended}, {"kept", keep}}.dump()});
+    if (LocalZone::exists(dir)) return down(context, LocalZone::open(dir), keep);
+    down(context, LocalCluster::open_to_stop(dir), keep);
   });
   command.add_flag("--keep", keep, "Keep its data and logs, so that 'baton up' resumes it");
 }
@@ -161,8 +204,16 @@ struct WebArguments {
   int hours = 12;
 };
 
-void web(const Context& context, const WebArguments& arguments) {
-  const Context::Flags& flags = context.flags;
+void web(Context& context, WebArguments arguments) {
+  Context::Flags& flags = context.flags;
+  if (context.spans_cells()) {
+    if (!flags.zone.empty() && (arguments.address.empty() || (flags.certs.empty() && !flags.insecure)))
+      throw Error(Exit::kBadInput, "with --zone, give --at with baton-zone's --web address, and --certs");
+    if (arguments.address.empty()) arguments.address = LocalZone::open(flags.dir).web();
+    if (flags.certs.empty() && !flags.insecure) flags.certs = LocalZone::open(flags.dir).viewer_certs();
+  } else {
+    context.enter_cell();
+  }
   const auto local = [&] {
     if (flags.controllers.empty()) return LocalCluster::open(flags.dir);
     throw Error(Exit::kBadInput, "with --controllers, give --at with the address of the web page, and --certs");
@@ -189,8 +240,9 @@ void add_web(CLI::App& app, Context& context) {
 
 void add_audit(CLI::App& app, Context& context) {
   CLI::App& command = add_command(app, "audit", "Show who asked for what, newest first", {"baton audit --limit 10"});
-  auto& limit = on_run<size_t>(
-      command, [&](size_t limit) { context.show([&] { return list_view(context.client().list_audit(limit)); }); });
+  auto& limit = on_run<size_t>(command, [&](size_t limit) {
+    context.show_list([&](Client& client) { return client.list_audit(limit); }, limit);
+  });
   add_limit(command, limit)->default_val(100);
 }
 

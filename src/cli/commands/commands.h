@@ -22,8 +22,42 @@ bool is_down(const v1::Vm& vm);
 // `done` is what the command has done to it, such as "created".
 void require_running(const v1::Vm& vm, std::string_view done);
 
+// What the command's arguments name, and so which cell it is for.
+std::vector<Subject> subjects_of(const CLI::App& command);
+// Calls `run` for each cell in which the request's selector matches hosts, with that cell's part of the selector.
+void in_each_cell(Context& context, const v1::HostSelector& selector,
+                  const std::function<void(Context&, const v1::HostSelector&)>& run);
+template <typename Request>
+void in_each_cell(Context& context, Request request, const std::function<void(Context&, const Request&)>& run) {
+  in_each_cell(context, v1::HostSelector{request.selector()}, [&](Context& cell, const v1::HostSelector& part) {
+    *request.mutable_selector() = part;
+    run(cell, request);
+  });
+}
+// The same for the cells that `parts` has. One cell's failure does not keep the others from their turns.
+void in_cells(Context& context, const std::vector<std::string>& cells,
+              const std::function<void(Context&, const std::string& cell)>& run);
+// Throws if another cell of the zone has a VM of one of these names.
+void require_unused_in_other_cells(Context& context, const std::vector<v1::CreateVmRequest>& vms);
+
+// Drains across cells. The first returns false, and does nothing but choose the cell, if the hosts are all in one.
+bool start_across_cells(Context& context, const v1::StartDrainRequest& request, bool no_wait);
+bool is_across_cells(Context& context, const std::string& drain);
+void show_drain_across_cells(Context& context, const std::string& drain);
+void follow_drain_across_cells(Context& context, const std::string& drain);
+void change_across_cells(Context& context, const std::string& drain, Client::Method<v1::ChangeRequest, v1::Drain> call);
+void update_across_cells(Context& context, const v1::UpdateDrainRequest& request);
+// Those that have a part of it, or may have.
+std::vector<std::string> cells_of_drain(Context& context, const std::string& drain);
+// The name that the cell has for a drain.
+std::string name_in_cell(Client& client, const std::string& drain);
+// Throws unless the hosts of this finished drain are safe to reboot, or become so in time.
+void require_safe_to_reboot(Context& context, const v1::Drain& drain);
+
 // up, down, certs, web and audit.
 void add_cluster_commands(CLI::App& app, Context& context);
+// zone show and deal.
+void add_zone_commands(CLI::App& app, Context& context);
 // cluster create, show, backup and restore.
 void add_record_commands(CLI::App& app, Context& context);
 // vm adopt, end and recover.

@@ -12,7 +12,6 @@ void require_hosts(const v1::HostSelector& selector) {
 }
 
 void cordon(Context& context, v1::CordonHostsRequest request) {
-  require_hosts(request.selector());
   const v1::Cordon cordon = context.client().call(&Stub::CordonHosts, context.dated(std::move(request)));
   context.print({fmt::format("Made cordon {0}. Lift it with 'baton host uncordon --cordon {0}'.\n", cordon.name()),
                  to_json(cordon)});
@@ -22,7 +21,10 @@ void add_cordon(CLI::App& host, Context& context) {
   using Request = v1::CordonHostsRequest;
   CLI::App& command = add_command(host, "cordon", "Keep new VMs off some hosts, without moving any",
                                   {"baton host cordon host-0 --reason 'failing memory, ticket 4711'"});
-  auto& request = on_run<Request>(command, [&](const Request& given) { cordon(context, given); });
+  auto& request = on_run<Request>(command, [&](const Request& given) {
+    require_hosts(given.selector());
+    in_each_cell<Request>(context, given, cordon);
+  });
   add_selector(command, *request.mutable_selector());
   add_force(command, [&] { request.set_force(true); });
   add_text(command, "--reason", request.mutable_reason(), "Why, for whoever meets the cordon")
@@ -32,12 +34,23 @@ void add_cordon(CLI::App& host, Context& context) {
 
 using LiftMethod = Client::Method<v1::UncordonHostsRequest, v1::UncordonHostsResponse>;
 
-void lift(Context& context, LiftMethod method, v1::UncordonHostsRequest request) {
-  if (request.cordon().empty()) require_hosts(request.selector());
+void lift_in_cell(Context& context, LiftMethod method, v1::UncordonHostsRequest request) {
+  request.set_cordon(name_in_cell(context.client(), request.cordon()));
   const v1::UncordonHostsResponse response = context.client().call(method, context.dated(std::move(request)));
   // Lifting your own cordon is a success even if others remain. Changing nothing on a cordoned host is not.
   if (response.lifted().empty() && !response.remaining().empty()) context.exit = Exit::kFailed;
   context.print({outcome(response), to_json(response)});
+}
+
+void lift(Context& context, LiftMethod method, const v1::UncordonHostsRequest& request) {
+  if (request.cordon().empty()) require_hosts(request.selector());
+  if (!is_empty(request.selector())) {
+    const auto lift_part = [method](Context& cell, const auto& part) { lift_in_cell(cell, method, part); };
+    return in_each_cell<v1::UncordonHostsRequest>(context, request, lift_part);
+  }
+  if (!is_across_cells(context, request.cordon())) return lift_in_cell(context, method, request);
+  in_cells(context, cells_of_drain(context, request.cordon()),
+           [&](Context& cell, const std::string&) { lift_in_cell(cell, method, request); });
 }
 
 // `flag` is the one that names a single cordon.
@@ -68,8 +81,28 @@ struct SafetyArguments {
   Duration wait{};
 };
 
+// A cell that does not answer has no safe host, so there is no partial answer.
+void safe_to_reboot_across_cells(Context& context, const SafetyArguments& arguments) {
+  Zone zone = context.zone();
+  const Selectors parts = split(zone, arguments.request.selector());
+  std::map<std::string, std::vector<v1::Host>> by_cell;
+  const auto look = [&] {
+    std::vector<v1::Host> all;
+    for (const auto& [cell, selector] : parts) {
+      v1::ListHostsRequest request = arguments.request;
+      *request.mutable_selector() = selector;
+      std::ranges::copy(by_cell[cell] = zone.clients().at(cell).list(request, SIZE_MAX), std::back_inserter(all));
+    }
+    return all;
+  };
+  const std::vector<v1::Host> hosts = await_safe_to_reboot(look, arguments.wait);
+  if (hosts.empty() || !all_safe_to_reboot(hosts)) context.exit = Exit::kFailed;
+  context.print({reboot_report(hosts), list_view(by_cell, {}).json});
+}
+
 void safe_to_reboot(Context& context, const SafetyArguments& arguments) {
   require_hosts(arguments.request.selector());
+  if (context.spans_cells()) return safe_to_reboot_across_cells(context, arguments);
   const auto look = [&] { return context.client().list(arguments.request, SIZE_MAX); };
   const std::vector<v1::Host> hosts = await_safe_to_reboot(look, arguments.wait);
   if (hosts.empty() || !all_safe_to_reboot(hosts)) context.exit = Exit::kFailed;

@@ -40,44 +40,8 @@ v1::Drain follow(Context& context, const std::string& name) {
   return drain;
 }
 
-// Scripts reboot a host once `baton drain` has succeeded, so it succeeds only when that is safe.
-// A fenced host is powered off already, unless an agent asks for its name, or the fence is from a backup.
-void require_safe_to_reboot(Context& context, const v1::Drain& drain) {
-  v1::ListHostsRequest request;
-  request.set_cordon(drain.name());
-  v1::Drain now = drain;
-  const auto look = [&] {
-    std::vector<v1::Host> hosts;
-    // A host that has joined must not make up for one that was undrained.
-    for (uint32_t counted = 0; counted != now.hosts(); now = context.client().get(&Stub::GetDrain, drain.name())) {
-      counted = now.hosts();
-      hosts = context.client().list(request, SIZE_MAX);
-    }
-    const size_t missing = std::max<size_t>(now.hosts() + now.hosts_undrained(), hosts.size()) - hosts.size();
-    if (now.hosts_removed_unfenced() > 0) {
-      throw Error(Exit::kFailed, fmt::format("hosts of drain {} have been removed with no fence, so nothing shows that "
-                                             "their machines run no VM; check the names in 'baton host list'",
-                                             drain.name()));
-    }
-    if (missing != now.hosts_removed()) {
-      throw Error(Exit::kFailed, fmt::format("hosts of drain {} have been undrained, and may take VMs again; "
-                                             "'baton audit' says by whom",
-                                             drain.name()));
-    }
-    std::erase_if(hosts, [](const v1::Host& host) {
-      return host.state() == v1::Host::FENCED && host.refused_agent().empty() && !host.fence_is_from_backup();
-    });
-    return hosts;
-  };
-  const std::vector<v1::Host> hosts = await_safe_to_reboot(look, context.flags.timeout);
-  if (all_safe_to_reboot(hosts)) return;
-  context.say(reboot_report(hosts));
-  throw Error(Exit::kFailed, fmt::format("drain {} has finished, but not all its hosts are safe to reboot; "
-                                         "see 'baton host safe-to-reboot --help'",
-                                         drain.name()));
-}
-
 void follow_until_safe(Context& context, const std::string& name) {
+  if (is_across_cells(context, name)) return follow_drain_across_cells(context, name);
   const v1::Drain over = follow(context, name);
   if (over.state() == v1::Drain::FINISHED) require_safe_to_reboot(context, over);
 }
@@ -92,6 +56,7 @@ void start(Context& context, StartArguments arguments) {
   if (is_empty(request.selector())) {
     throw Error(Exit::kBadInput, "say which hosts to drain: by name, --rack or --label; see 'baton drain --help'");
   }
+  if (context.spans_cells() && start_across_cells(context, request, arguments.no_wait)) return;
   if (!request.dry_run()) request = context.dated(request);
   const v1::Drain drain = context.client().call(&Stub::StartDrain, request);
   if (request.dry_run()) {
@@ -151,7 +116,7 @@ void add_list(CLI::App& drain, Context& context) {
   CLI::App& command =
       add_command(drain, "list", "List drains, newest first", {"baton drain list --state running,paused"});
   auto& arguments = on_run<Arguments>(command, [&](const Arguments& given) {
-    context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
+    context.show_list([&](Client& client) { return client.list(given.request, given.limit); }, given.limit);
   });
   arguments.request.mutable_page()->set_reverse(true);
   add_states(command, *v1::Drain::State_descriptor(), *arguments.request.mutable_states());
@@ -166,6 +131,7 @@ void add_named(CLI::App& drain, const std::string& verb, const std::string& desc
 }
 
 void show(Context& context, const std::string& name) {
+  if (is_across_cells(context, name)) return show_drain_across_cells(context, name);
   context.show([&] {
     const v1::Drain drain = context.client().get(&Stub::GetDrain, name);
     return View{details(drain), to_json(drain), is_over(drain)};
@@ -175,6 +141,7 @@ void show(Context& context, const std::string& name) {
 void add_change(CLI::App& drain, Context& context, const std::string& verb, const std::string& description,
                 Client::Method<v1::ChangeRequest, v1::Drain> method) {
   add_named(drain, verb, description, [&context, method](const std::string& name) {
+    if (is_across_cells(context, name)) return change_across_cells(context, name, method);
     context.print(detail_view(context.client().call(method, context.dated(context.change(name)))));
   });
 }
@@ -183,6 +150,7 @@ void add_set(CLI::App& drain, Context& context) {
   using Request = v1::UpdateDrainRequest;
   CLI::App& command = add_command(drain, "set", "Change a drain's cap", {"baton drain set DRAIN --cap 2Gbit/s"});
   auto& request = on_run<Request>(command, [&](Request given) {
+    if (is_across_cells(context, given.name())) return update_across_cells(context, given);
     context.print(detail_view(context.client().call(&Stub::UpdateDrain, context.dated(std::move(given)))));
   });
   add_text(command, "DRAIN", request.mutable_name(), "Its name, from 'baton drain list'")->required();
@@ -192,6 +160,43 @@ void add_set(CLI::App& drain, Context& context) {
 }
 
 }  // namespace
+
+// Scripts reboot a host once `baton drain` has succeeded, so it succeeds only when that is safe.
+// A fenced host is powered off already, unless an agent asks for its name, or the fence is from a backup.
+void require_safe_to_reboot(Context& context, const v1::Drain& drain) {
+  v1::ListHostsRequest request;
+  request.set_cordon(drain.name());
+  v1::Drain now = drain;
+  const auto look = [&] {
+    std::vector<v1::Host> hosts;
+    // A host that has joined must not make up for one that was undrained.
+    for (uint32_t counted = 0; counted != now.hosts(); now = context.client().get(&Stub::GetDrain, drain.name())) {
+      counted = now.hosts();
+      hosts = context.client().list(request, SIZE_MAX);
+    }
+    const size_t missing = std::max<size_t>(now.hosts() + now.hosts_undrained(), hosts.size()) - hosts.size();
+    if (now.hosts_removed_unfenced() > 0) {
+      throw Error(Exit::kFailed, fmt::format("hosts of drain {} have been removed with no fence, so nothing shows that "
+                                             "their machines run no VM; check the names in 'baton host list'",
+                                             drain.name()));
+    }
+    if (missing != now.hosts_removed()) {
+      throw Error(Exit::kFailed, fmt::format("hosts of drain {} have been undrained, and may take VMs again; "
+                                             "'baton audit' says by whom",
+                                             drain.name()));
+    }
+    std::erase_if(hosts, [](const v1::Host& host) {
+      return host.state() == v1::Host::FENCED && host.refused_agent().empty() && !host.fence_is_from_backup();
+    });
+    return hosts;
+  };
+  const std::vector<v1::Host> hosts = await_safe_to_reboot(look, context.flags.timeout);
+  if (all_safe_to_reboot(hosts)) return;
+  context.say(reboot_report(hosts));
+  throw Error(Exit::kFailed, fmt::format("drain {} has finished, but not all its hosts are safe to reboot; "
+                                         "see 'baton host safe-to-reboot --help'",
+                                         drain.name()));
+}
 
 void add_drain_commands(CLI::App& app, Context& context) {
   CLI::App& drain =

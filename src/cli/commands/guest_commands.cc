@@ -76,6 +76,7 @@ void add_read(CLI::App& vm, Context& context) {
 }  // namespace
 
 LocalCluster open_local_cluster(Context& context, const std::string& vm) {
+  context.enter_cell();
   if (context.flags.controllers.empty()) return LocalCluster::open(context.flags.dir);
   if (LocalCluster::exists(context.flags.dir)) {
     LocalCluster cluster = LocalCluster::open(context.flags.dir);

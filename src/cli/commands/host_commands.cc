@@ -9,12 +9,24 @@
 namespace baton::cli {
 namespace {
 
+// No cell has all the names, so none can tell that one is mistyped.
+void require_known_if_all_answer(Context& context, const v1::HostSelector& selector) try {
+  Zone zone = context.zone();
+  split(zone, selector);
+} catch (const Error& error) {
+  if (error.exit() == Exit::kNotFound) throw;
+}
+
 void add_list(CLI::App& host, Context& context) {
   using Arguments = Listing<v1::ListHostsRequest>;
   CLI::App& command = add_command(host, "list", "List hosts", {"baton host list --rack rack-0 --watch"});
   auto& arguments = on_run<Arguments>(command, [&](Arguments given) {
     if (is_empty(given.request.selector())) given.request.clear_selector();
-    context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
+    if (context.spans_cells() && given.request.has_selector()) {
+      given.request.set_strict(false);
+      require_known_if_all_answer(context, given.request.selector());
+    }
+    context.show_list([&](Client& client) { return client.list(given.request, given.limit); }, given.limit);
   });
   arguments.request.set_strict(true);
   add_selector(command, *arguments.request.mutable_selector());

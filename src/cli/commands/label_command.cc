@@ -12,8 +12,10 @@ void add_host_label_command(CLI::App& host, Context& context) {
       {"baton host label host-0 --set pool=batch", "baton host label --rack rack-0 --remove canary"});
   auto& request = on_run<Request>(command, [&](const Request& given) {
     if (is_empty(given.selector())) throw Error(Exit::kBadInput, "say which hosts: by name, --rack or --label");
-    const auto response = context.client().call(&Stub::SetHostLabels, context.dated(Request{given}));
-    context.print({"Changed: " + absl::StrJoin(response.hosts(), " ") + "\n", to_json(response)});
+    in_each_cell<Request>(context, given, [](Context& cell, const Request& part) {
+      const auto response = cell.client().call(&Stub::SetHostLabels, cell.dated(part));
+      cell.print({"Changed: " + absl::StrJoin(response.hosts(), " ") + "\n", to_json(response)});
+    });
   });
   const auto set = [&request](const std::string& key, const std::string& value) {
     if (settings::split_list(key).size() != 1)

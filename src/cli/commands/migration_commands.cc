@@ -77,7 +77,12 @@ void add_list(CLI::App& migration, Context& context) {
       add_command(migration, "list", "List migrations, newest first",
                   {"baton migration list --state queued,running --watch", "baton migration list --vm web-0"});
   auto& arguments = on_run<Arguments>(command, [&](const Arguments& given) {
-    context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
+    const auto fetch = [&](Client& client) {
+      v1::ListMigrationsRequest request = given.request;
+      request.mutable_filter()->set_drain(name_in_cell(client, request.filter().drain()));
+      return client.list(request, given.limit);
+    };
+    context.show_list(fetch, given.limit);
   });
   arguments.request.mutable_page()->set_reverse(true);
   arguments.request.set_strict(true);

@@ -50,6 +50,7 @@ struct BackupArguments {
 void add_copying(CLI::App& command, Context& context, decltype(&back_up) copy, const std::string& report) {
   auto& arguments = on_run<BackupArguments>(command, [&context, copy, report](BackupArguments given) {
     store::EtcdStore::Options& store = given.store.options;
+    if (store.members.empty()) context.enter_cell();
     if (store.members.empty() && !context.flags.controllers.empty()) {
       throw Error(Exit::kBadInput, "this talks to the store, not to --controllers; add --store and --store-certs");
     }

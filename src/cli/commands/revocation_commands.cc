@@ -41,7 +41,7 @@ void add_revoke(CLI::App& app, Context& context) {
 void add_list(CLI::App& parent, Context& context) {
   CLI::App& command = add_command(parent, "list", "List revoked certificates", {"baton revocation list"});
   auto& limit = on_run<size_t>(command, [&](size_t limit) {
-    context.show([&] { return list_view(context.client().list_revocations(limit)); });
+    context.show_list([&](Client& client) { return client.list_revocations(limit); }, limit);
   });
   limit = SIZE_MAX;
   add_limit(command, limit);

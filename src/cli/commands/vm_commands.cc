@@ -115,6 +115,7 @@ size_t count_created(Client& client, const v1::CreateVmsRequest& request) {
 void create(Context& context, const CreateArguments& arguments, const BackendFlags& backend) {
   constexpr size_t kBatch = 100;
   std::vector<v1::CreateVmRequest> requests = requests_of(context, groups_of(arguments, backend));
+  require_unused_in_other_cells(context, requests);
   for (v1::CreateVmRequest& vm : requests) {
     vm.set_etag(context.etag());
     vm.set_name_is_new(arguments.name_is_new);
@@ -203,7 +204,7 @@ void add_list(CLI::App& vm, Context& context) {
   CLI::App& command =
       add_command(vm, "list", "List VMs", {"baton vm list --host host-0", "baton vm list --state in_doubt"});
   auto& arguments = on_run<Arguments>(command, [&](const Arguments& given) {
-    context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
+    context.show_list([&](Client& client) { return client.list(given.request, given.limit); }, given.limit);
   });
   add_text(command, "--host", arguments.request.mutable_host(), "Only those of this host");
   command.add_flag_callback(

@@ -56,7 +56,36 @@ void require_known(Client& client, const v1::EventFilter& filter) {
   require(&Stub::GetVm, filter.vm(), &v1::EventFilter::mutable_vm);
 }
 
+// They are in the order of their times, which are by different cells' clocks.
+void show_events_across_cells(Context& context, const EventArguments& given) {
+  const auto ask = [&](const std::string&, Client& client) {
+    std::string cursor;
+    std::vector<v1::FleetEvent> events = read(client, given.filter, cursor, given.limit);
+    if (events.empty()) require_known(client, given.filter);
+    return events;
+  };
+  context.show_gathered(ask, [&](const Gathered<std::vector<v1::FleetEvent>>& found) {
+    std::multimap<uint64_t, std::pair<std::string, v1::FleetEvent>> by_time;
+    for (const auto& [cell, events] : found.answers) {
+      for (const v1::FleetEvent& event : events) by_time.emplace(event.at(), std::pair{cell, event});
+    }
+    while (by_time.size() > given.limit) by_time.erase(by_time.begin());
+    std::string lines = "EVENT\n";
+    std::vector<std::string> cells;
+    std::vector<std::string> items;
+    for (const auto& [cell, event] : by_time | std::views::values) {
+      lines += line_of(event) + "\n";
+      cells.push_back(cell);
+      items.push_back(to_json(event));
+    }
+    return with_cells(lines, cells, items, found.missing);
+  });
+}
+
 void show_events(Context& context, const EventArguments& given) {
+  // A cursor, and so a watch, is of one cell.
+  if (context.spans_cells() && given.after.empty() && !context.flags.watch)
+    return show_events_across_cells(context, given);
   std::string cursor = given.after;
   std::vector<v1::FleetEvent> events = read(context.client(), given.filter, cursor, given.limit);
   if (events.empty()) require_known(context.client(), given.filter);

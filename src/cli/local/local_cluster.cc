@@ -37,10 +37,6 @@ std::vector<std::string> numbered(std::string_view stem, unsigned count) {
   return names;
 }
 
-std::string beside_this_program(std::string_view name) {
-  return fs::read_symlink("/proc/self/exe").replace_filename(name);
-}
-
 std::string last_line(const fs::path& path) {
   std::ifstream file(path);
   std::string last;
@@ -52,6 +48,10 @@ std::string last_line(const fs::path& path) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalCluster::Program, name, command, pid)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Session, leader, dir)
+
+std::string beside_this_program(std::string_view name) {
+  return fs::read_symlink("/proc/self/exe").replace_filename(name);
+}
 
 LocalCluster::LocalCluster(const fs::path& dir) : dir_(fs::weakly_canonical(fs::absolute(dir))), home_(dir_) {}
 
@@ -145,6 +145,7 @@ void LocalCluster::plan_controllers(const ClusterShape& shape, const std::vector
 
 void LocalCluster::plan_hosts(const ClusterShape& shape, FreePorts& ports) {
   for (unsigned i = 0; i < shape.hosts; ++i) {
+    if (i % shape.racks % shape.cells != shape.cell) continue;
     const std::string name = fmt::format("host-{}", i);
     runs_[name] = 0;
     const std::string protocol = i + shape.legacy_hosts < shape.hosts ? "reusable" : "legacy";
@@ -365,6 +366,15 @@ void LocalCluster::remove() {
   fs::remove(dir_ / kStateFile);
   FreePorts::release_all_of(dir_);
   if (fs::is_empty(dir_)) fs::remove(dir_);
+}
+
+std::vector<std::string> LocalCluster::web_addresses() const {
+  std::vector<std::string> addresses;
+  for (const Program& program : programs_) {
+    const auto flag = std::ranges::find(program.command, "--web");
+    if (flag != program.command.end()) addresses.push_back(*std::next(flag));
+  }
+  return addresses;
 }
 
 Access LocalCluster::access() const {

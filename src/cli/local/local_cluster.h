@@ -37,7 +37,13 @@ struct ClusterShape {
   // The user's own folder of images, which is never deleted. With one, the hosts run real guests, on these bridges.
   std::filesystem::path images;
   std::vector<std::string> bridges;
+  // The racks are dealt round this many cells, and the cluster has only the hosts of one.
+  unsigned cells = 1;
+  unsigned cell = 0;
 };
+
+// The path of another of Baton's programs.
+std::string beside_this_program(std::string_view name);
 
 class LocalCluster {
  public:
@@ -70,6 +76,8 @@ class LocalCluster {
   store::EtcdStore::Options store() const;
   const std::filesystem::path& dir() const { return dir_; }
   const std::string& web() const { return web_; }
+  // Of every controller.
+  std::vector<std::string> web_addresses() const;
   std::filesystem::path run_dir(const std::string& host) const { return dir_ / host / "run"; }
 
  private:

@@ -6,6 +6,7 @@
 
 #include "cli/commands/policy_flags.h"
 #include "cli/output/rollout_views.h"
+#include "cli/rollouts/across_cells.h"
 #include "cli/rollouts/worker.h"
 
 namespace baton::cli {
@@ -38,6 +39,7 @@ CLI::Option* add_worker_flags(CLI::App& command, WorkerFlags& flags) {
 }
 
 void work_to_the_end(Context& context, const std::string& name, const WorkerFlags& flags) {
+  if (context.spans_cells()) return work_across_cells(context, name, flags);
   work(context, name, flags);
   const v1::Rollout rollout = context.client().get(&Stub::GetRollout, name);
   context.exit = rollout.state() == v1::Rollout::FINISHED ? Exit::kOk : Exit::kFailed;
@@ -54,6 +56,7 @@ void start(Context& context, StartArguments arguments) {
   if (is_empty(request.selector()) != request.all_hosts()) {
     throw Error(Exit::kBadInput, "say which hosts to maintain: either --all, or by name, --rack or --label");
   }
+  if (context.spans_cells()) return start_across_cells(context, request, arguments.worker);
   if (!request.dry_run()) request = context.dated(request);
   const v1::Rollout rollout = context.client().call(&Stub::StartRollout, request);
   if (request.dry_run() && rollout.counts().blocked() > 0) context.exit = Exit::kFailed;
@@ -111,7 +114,9 @@ void add_next(CLI::App& rollout, Context& context) {
   CLI::App& command = add_command(rollout, "next", "Take a ready host, and print its name and your lease",
                                   {"baton rollout next kernel --lease-time 30m"});
   auto& request = on_run<Request>(command, [&](Request given) {
-    const auto taken = context.client().call(&Stub::TakeRolloutHost, context.dated(std::move(given)));
+    const auto taken = context.spans_cells()
+                           ? take_across_cells(context, given)
+                           : context.client().call(&Stub::TakeRolloutHost, context.dated(std::move(given)));
     const bool found = !taken.host().empty();
     context.print({found ? fmt::format("{} {}\n", taken.host(), taken.lease()) : "", to_json(taken)});
     if (found) return;
@@ -129,8 +134,9 @@ void add_report(CLI::App& rollout, Context& context, const std::string& verb, co
   using Request = v1::ReportRolloutHostRequest;
   CLI::App& command = add_command(rollout, verb, description, {fmt::format("baton rollout {} kernel host-0", verb)});
   auto& request = on_run<Request>(command, [&](Request given) {
-    const v1::RolloutHost host = context.client().call(&Stub::ReportRolloutHost, context.dated(std::move(given)));
+    const v1::RolloutHost host = context.client().call(&Stub::ReportRolloutHost, context.dated(given));
     context.print({outcome(host), to_json(host)});
+    if (host.state() == v1::RolloutHost::FAILED) spread_halt(context, given.rollout());
   });
   request.set_state(state);
   add_name(command, request.mutable_rollout());
@@ -145,39 +151,16 @@ void add_report(CLI::App& rollout, Context& context, const std::string& verb, co
   if (state == v1::RolloutHost::FAILED) add_text(command, "--reason", request.mutable_reason(), "What went wrong");
 }
 
-// `fetch` answers for `page` as it then is, and `items` reads the answer.
-template <typename Item>
-View all_pages(v1::Page& page, auto fetch, auto items) {
-  std::vector<Item> all;
-  std::string json;
-  page.set_size(1000);
-  do {
-    const auto response = fetch();
-    for (const Item& item : items(response)) json += (json.empty() ? "" : ",") + to_json(all.emplace_back(item));
-    page.set_token(response.next_page_token());
-  } while (!page.token().empty());
-  return {table(all), "[" + json + "]"};
-}
-
 void add_lists(CLI::App& rollout, Context& context) {
   add_command(rollout, "list", "List rollouts", {"baton rollout list"}).callback([&context] {
-    v1::Page page;
-    context.show([&] {
-      return all_pages<v1::Rollout>(
-          page, [&] { return context.client().call(&Stub::ListRollouts, page); },
-          [](const auto& response) { return response.rollouts(); });
-    });
+    context.show_list([](Client& client) { return client.list_rollouts(); });
   });
 
   using Request = v1::ListRolloutHostsRequest;
   CLI::App& command =
       add_command(rollout, "hosts", "List a rollout's hosts", {"baton rollout hosts kernel --state blocked,failed"});
-  auto& request = on_run<Request>(command, [&context](Request given) {
-    context.show([&] {
-      return all_pages<v1::RolloutHost>(
-          *given.mutable_page(), [&] { return context.client().call(&Stub::ListRolloutHosts, given); },
-          [](const auto& response) { return response.hosts(); });
-    });
+  auto& request = on_run<Request>(command, [&context](const Request& given) {
+    context.show_list([&](Client& client) { return client.list(given, SIZE_MAX); });
   });
   add_name(command, request.mutable_rollout());
   add_states(command, *v1::RolloutHost::State_descriptor(), *request.mutable_states());
@@ -194,6 +177,7 @@ void add_named(CLI::App& rollout, const std::string& verb, const std::string& de
 void add_change(CLI::App& rollout, Context& context, const std::string& verb, const std::string& description,
                 Client::Method<v1::ChangeRequest, v1::Rollout> method) {
   add_named(rollout, verb, description, [&context, method](const std::string& name) {
+    if (context.spans_cells()) return change_across_cells(context, name, method);
     const v1::Rollout changed = context.client().call(method, context.dated(context.change(name)));
     context.print({outcome(changed), to_json(changed)});
   });
@@ -209,6 +193,7 @@ void add_rollout_commands(CLI::App& app, Context& context) {
   add_start(rollout, context);
   add_lists(rollout, context);
   add_named(rollout, "show", "Show its hosts by state and rack, and what is blocked", [&](const std::string& name) {
+    if (context.spans_cells()) return show_rollout_across_cells(context, name);
     context.show([&] {
       const v1::Rollout shown = context.client().get(&Stub::GetRollout, name);
       return View{details(shown), to_json(shown), is_over(shown)};

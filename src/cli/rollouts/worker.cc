@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <list>
-#include <random>
 #include <thread>
 
 #include "cli/end_of_work.h"
@@ -27,27 +26,27 @@ constexpr Duration kTimeToTryAHost = 10ms;
 // A host that is out and stuck may only be rebooting. So it gets one lease time on top of that, up to this.
 constexpr Duration kTimeForAStuckHost = 10min;
 
-std::string new_key() {
-  std::random_device random;
-  return fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
-}
-
 void warn(const std::string& message) {
   fmt::print(stderr, "baton: {}\n", printable(message));
 }
 
 class Worker {
  public:
-  Worker(Context& context, const std::string& name, const WorkerFlags& flags)
-      : context_(context), client_(context.client()), flags_(flags), rollout_(client_.get(&Stub::GetRollout, name)) {}
+  Worker(Context& context, const std::string& name, const WorkerFlags& flags, Crew* crew)
+      : context_(context),
+        client_(context.client()),
+        flags_(flags),
+        crew_(crew),
+        rollout_(crew ? crew->rollout() : client_.get(&Stub::GetRollout, name)) {}
 
   void run() {
     while (true) {
       jobs_.remove_if([this](Job& job) { return tend(job); });
+      if (crew_) crew_->on_holding(jobs_.size());
       try {
         const bool may_take = jobs_.empty() || (jobs_.size() < flags_.parallel && Time::clock::now() >= take_at_);
         if (may_take && take()) continue;
-        if (jobs_.empty() && has_nothing_to_wait_for()) return;
+        if (jobs_.empty() && (crew_ ? crew_->may_leave(has_nothing_to_wait_for()) : has_nothing_to_wait_for())) return;
         if (jobs_.empty()) say_what_is_stuck();
       } catch (const Error& error) {
         // To exit now would kill the commands that are in the middle of their maintenance.
@@ -66,7 +65,7 @@ class Worker {
     // When the last call that took or renewed the lease was first sent.
     Time renewed_at;
     std::unique_ptr<Hook> hook;
-    std::string report_key = new_key();
+    std::string report_key = new_idempotency_key();
     // Its command has yet to start; or another call was refused, perhaps because the store has lost the lease too.
     bool must_renew = false;
     // The lease is lost, and the command is being killed.
@@ -85,19 +84,27 @@ class Worker {
   Time deadline_after(Time renewed_at) const { return renewed_at + flags_.lease - flags_.lease / 8; }
   std::string etag() { return client_.get(&Stub::GetCluster, "").etag(); }
 
+  void note(const v1::Rollout& rollout) {
+    rollout_ = rollout;
+    const bool has_hosts_out = rollout_.counts().emptying() + rollout_.counts().ready() > rollout_.hosts_stuck();
+    if (has_hosts_out || rollout_.awaits_tenants() || rollout_.state() != v1::Rollout::RUNNING)
+      moving_at_ = Time::clock::now();
+  }
+
   bool take() {
+    if (crew_ && !crew_->may_take()) {
+      note(crew_->rollout());
+      return false;
+    }
     v1::TakeRolloutHostRequest request;
     request.set_rollout(rollout_.name());
     request.set_worker(worker_name());
     request.set_lease_ms(to_ms(flags_.lease));
-    request.set_idempotency_key(new_key());
+    request.set_idempotency_key(new_idempotency_key());
     request.set_etag(etag());
     const Time sent = Time::clock::now();
     const v1::TakeRolloutHostResponse taken = client_.call(&Stub::TakeRolloutHost, request);
-    rollout_ = taken.rollout();
-    const bool has_hosts_out = rollout_.counts().emptying() + rollout_.counts().ready() > rollout_.hosts_stuck();
-    if (has_hosts_out || rollout_.awaits_tenants() || rollout_.state() != v1::Rollout::RUNNING)
-      moving_at_ = Time::clock::now();
+    note(taken.rollout());
     if (taken.host().empty() || Time::clock::now() >= deadline_after(sent)) return false;
     context_.say(fmt::format("{} is safe to reboot; running the command.\n", taken.host()));
     start({taken.host(), taken.lease(), sent});
@@ -185,6 +192,7 @@ class Worker {
   Context& context_;
   Client& client_;
   const WorkerFlags& flags_;
+  Crew* const crew_;
   v1::Rollout rollout_;
   const bool may_outlast_lease_ = commands_may_be_unkillable();
   std::list<Job> jobs_;
@@ -201,8 +209,8 @@ std::string worker_name() {
   return fmt::format("{}:{}", machine, getpid());
 }
 
-void work(Context& context, const std::string& rollout, const WorkerFlags& flags) {
-  Worker(context, rollout, flags).run();
+void work(Context& context, const std::string& rollout, const WorkerFlags& flags, Crew* crew) {
+  Worker(context, rollout, flags, crew).run();
 }
 
 }  // namespace baton::cli

@@ -13,10 +13,24 @@ struct WorkerFlags {
   Duration lease = 2min;
 };
 
+// The workers of one command, each for a cell of a zone, as one of them sees the others.
+class Crew {
+ public:
+  virtual ~Crew() = default;
+
+  virtual void on_holding(size_t hosts) = 0;
+  // If so, one more host counts as held until the next on_holding().
+  virtual bool may_take() = 0;
+  // As last read. It has only its name if the cell has never answered.
+  virtual v1::Rollout rollout() = 0;
+  // Asked while the worker holds no host.
+  virtual bool may_leave(bool has_nothing_to_wait_for) = 0;
+};
+
 // MACHINE:PID.
 std::string worker_name();
 
 // Returns once it holds no host, and the rollout is over, has halted, or can begin no host.
-void work(Context& context, const std::string& rollout, const WorkerFlags& flags);
+void work(Context& context, const std::string& rollout, const WorkerFlags& flags, Crew* crew = nullptr);
 
 }  // namespace baton::cli

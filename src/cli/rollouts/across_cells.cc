@@ -1,0 +1,296 @@
+// Starts a rollout in each cell with no place, and leaves the places and halts to a Steward.
+#include "cli/rollouts/across_cells.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/text_format.h>
+
+#include <ranges>
+
+#include "cli/commands/zone/parts.h"
+#include "cli/rollouts/crew.h"
+
+namespace baton::cli {
+namespace {
+
+using v1::Rollout;
+using v1::ZoneShare;
+
+Parts<Rollout> look_for(Zone& zone, const std::string& name) {
+  Parts<Rollout> parts = zone.gather([&](const auto&, Client& client) { return client.get(&Stub::GetRollout, name); });
+  for (const auto& [cell, part] : parts.answers) {
+    const auto& [first_cell, first] = *parts.answers.begin();
+    if (cell == first_cell || (part.has_zone() && part.zone().id() == first.zone().id())) continue;
+    throw Error(Exit::kRefused, fmt::format("cells {} and {} have different rollouts named {}; choose one with --cell",
+                                            first_cell, cell, name));
+  }
+  return narrowed(std::move(parts), zone);
+}
+
+Parts<Rollout> find(Context& context, const std::string& name) {
+  Zone zone = context.zone();
+  return look_for(zone, name).require_some();
+}
+
+const Rollout& any_of(const Parts<Rollout>& parts) {
+  return parts.answers.begin()->second;
+}
+
+// For what needs a steward.
+Parts<Rollout> find_shared(Context& context, const std::string& name) {
+  Parts<Rollout> parts = find(context, name);
+  if (any_of(parts).has_zone()) return parts;
+  throw Error(Exit::kRefused,
+              fmt::format("rollout {} is of one cell alone; add --cell {}", name, parts.answers.begin()->first));
+}
+
+View view_of(const std::string& name, const Parts<Rollout>& parts) {
+  uint32_t done = 0;
+  uint32_t hosts = 0;
+  uint32_t out = 0;
+  const ZoneShare* newest = &any_of(parts).zone();
+  std::string outcomes;
+  for (const auto& [cell, part] : parts.answers) {
+    const Rollout::Counts& counts = part.counts();
+    done += counts.done();
+    hosts += counts.pending() + counts.emptying() + counts.ready() + counts.done() + counts.failed() + counts.blocked();
+    out += part.places_taken();
+    if (part.zone().limit_edition() > newest->limit_edition()) newest = &part.zone();
+    if (part.state() == Rollout::DRY_RUN || !part.waiting_for().empty() || counts.failed() + counts.blocked() > 0)
+      outcomes += fmt::format("In cell {}: {}", cell, outcome(part));
+  }
+  const uint32_t limit = any_of(parts).has_zone() ? newest->limit() : any_of(parts).limits().max_hosts();
+  View view = view_of_parts(name, parts,
+                            fmt::format("Rollout {}: {} of {} done; {} out, of at most {}.\n", name, done,
+                                        counted(hosts, "host"), out, limit));
+  view.text += outcomes;
+  view.last = parts.missing.empty() && cells_at_work(parts).empty();
+  return view;
+}
+
+// The same request for the same cells has the same id, so a repeat finds its own rollout, and no other does.
+std::string id_of(v1::StartRolloutRequest request, const google::protobuf::RepeatedPtrField<std::string>& cells) {
+  *request.mutable_zone()->mutable_cells() = cells;
+  std::string text;
+  // Unlike the binary form, it has labels in order.
+  google::protobuf::TextFormat::PrintToString(request, &text);
+  return zone_id_of(text);
+}
+
+v1::StartRolloutRequest request_for(const std::string& cell, v1::StartRolloutRequest request,
+                                    const Selectors& selectors) {
+  if (!request.all_hosts()) *request.mutable_selector() = selectors.at(cell);
+  return request;
+}
+
+void dry_run(Context& context, const v1::StartRolloutRequest& request, const Selectors& selectors) {
+  const auto cells = selectors | std::views::keys;
+  Parts<Rollout> parts;
+  for (const std::string& cell : cells) parts.answers[cell];
+  call_in_cells(
+      context, {cells.begin(), cells.end()}, "Nothing was changed", [&](Context& cell, const std::string& name) {
+        parts.answers.at(name) = cell.client().call(&Stub::StartRollout, request_for(name, request, selectors));
+      });
+  for (const auto& [cell, part] : parts.answers) {
+    if (part.counts().blocked() > 0) context.exit = Exit::kFailed;
+  }
+  context.print(view_of(request.name(), parts));
+}
+
+void create(Context& context, const v1::StartRolloutRequest& request, const Selectors& selectors) {
+  ZoneShare share = first_share("", selectors, request.limits().max_hosts(), request.limits().cap_bytes_per_s());
+  share.set_id(id_of(request, share.cells()));
+  const std::string advice =
+      fmt::format("No host is begun until every cell has it: repeat this command, or run 'baton rollout cancel {}'",
+                  request.name());
+  call_in_cells(context, {share.cells().begin(), share.cells().end()}, advice,
+                [&](Context& cell, const std::string& name) {
+                  v1::StartRolloutRequest own = request_for(name, request, selectors);
+                  *own.mutable_zone() = share;
+                  own.mutable_zone()->set_cell(name);
+                  own.mutable_limits()->set_max_hosts(0);
+                  own.mutable_limits()->set_cap_bytes_per_s(first_cap(share));
+                  cell.client().call(&Stub::StartRollout, cell.dated(own));
+                });
+}
+
+// A cell that lacks a rollout which has started must not get it again: it has forgotten which hosts are done.
+bool needs_creating(const Parts<Rollout>& parts, const v1::StartRolloutRequest& request) {
+  if (parts.answers.empty()) return true;
+  if (any_of(parts).zone().id() != id_of(request, any_of(parts).zone().cells())) {
+    throw Error(
+        Exit::kRefused,
+        fmt::format("rollout {0} was started with other hosts, limits or settings; carry on with 'baton rollout "
+                    "work {0}', or choose another name",
+                    request.name()));
+  }
+  const auto is_starting = [](const Rollout& part) {
+    return part.zone().stage() == ZoneShare::STARTING && !is_over(part);
+  };
+  return !cells_without(parts).empty() && std::ranges::all_of(parts.answers | std::views::values, is_starting);
+}
+
+void work_to_the_end(Context& context, Steward<Rollout>& steward, const Rollout& part, const WorkerFlags& worker) {
+  run_crew(context, steward, part, worker);
+  const Parts<Rollout> parts = steward.settle().require_some();
+  context.print(view_of(part.name(), parts));
+  const auto is_finished = [](const Rollout& each) { return each.state() == Rollout::FINISHED; };
+  if (!cells_without(parts).empty() || !std::ranges::all_of(parts.answers | std::views::values, is_finished)) {
+    context.exit = Exit::kFailed;
+  } else if (!parts.missing.empty()) {
+    throw Error(Exit::kUnreachable, describe(parts.missing) + "; repeat this command to carry on there");
+  }
+}
+
+Rollout change(Context& cell, Client::Method<v1::ChangeRequest, Rollout> call, const std::string& name) {
+  return cell.client().call(call, cell.dated(cell.change(name)));
+}
+
+void excuse_failures(Client& client, const std::string& name) {
+  v1::UpdateRolloutRequest request;
+  request.set_name(name);
+  request.set_idempotency_key(new_idempotency_key());
+  request.set_etag(client.get(&Stub::GetCluster, "").etag());
+  ZoneShare& share = *request.mutable_zone() = client.get(&Stub::GetRollout, name).zone();
+  share.set_failures_are_excused(true);
+  share.set_version(share.version() + 1);
+  client.call(&Stub::UpdateRollout, request);
+}
+
+// Every cause of a halt is put away first, or a steward would halt the cells that are resumed sooner than it.
+void resume(Context& context, Parts<Rollout>& parts) {
+  const std::string name = any_of(parts).name();
+  if (const Missing silent = silent_among(parts.missing, context); !silent.empty()) {
+    throw Error(Exit::kUnreachable,
+                describe(silent) + ", so nothing was resumed. To go on without, name the other cells with --cell");
+  }
+  // After a restore, this is how a cell learns again which places it has given away.
+  parts = Steward<Rollout>(context.zone(), any_of(parts)).settle().require_some();
+  std::vector<std::string> with_cause;
+  for (const auto& [cell, part] : parts.answers) {
+    if (part.state() == Rollout::HALTED || (part.failures() > 0 && !part.zone().failures_are_excused()))
+      with_cause.push_back(cell);
+  }
+  std::map<std::string, std::string> etags;
+  for (const std::string& cell : with_cause) etags[cell];
+  call_in_cells(context, with_cause, "Repeat this command", [&](Context& cell, const std::string& cell_name) {
+    if (is_over(parts.answers.at(cell_name))) return excuse_failures(cell.client(), name);
+    cell.flags.idempotency_key = new_idempotency_key();
+    change(cell, &Stub::PauseRollout, name);
+    etags.at(cell_name) = cell.client().get(&Stub::GetCluster, "").etag();
+  });
+  call_in_cells(context, cells_at_work(parts), "Repeat this command", [&](Context& cell, const std::string& cell_name) {
+    // The pause is later than the command's own etag, and so may be a halt that was spread meanwhile.
+    cell.flags.etags = {etags.contains(cell_name) ? etags.at(cell_name) : cell.etag()};
+    parts.answers.at(cell_name) = change(cell, &Stub::ResumeRollout, name);
+  });
+}
+
+}  // namespace
+
+void start_across_cells(Context& context, const v1::StartRolloutRequest& request, const WorkerFlags& worker) {
+  Zone zone = context.zone();
+  if (request.dry_run()) return dry_run(context, request, split(zone, request.selector()));
+  if (request.limits().max_per_rack() > request.limits().max_hosts())
+    throw Error(Exit::kBadInput,
+                "the limit for one rack is above that for the zone; lower --max-per-rack, or raise --max-hosts");
+  Parts<Rollout> parts = look_for(zone, request.name());
+  if (needs_creating(parts, request)) {
+    create(context, request, split(zone, request.selector()));
+    parts = look_for(zone, request.name()).require_some();
+  } else if (parts.missing.empty() && cells_at_work(parts).empty()) {
+    context.say("A rollout of this name is already over. For another pass, choose a new name.\n");
+  }
+  Steward<Rollout> steward(std::move(zone), any_of(parts));
+  const Rollout part = any_of(parts);
+  parts = steward.settle().require_some();
+  const View view = view_of(request.name(), parts);
+  if (worker.command.empty()) {
+    context.print(view);
+    if (!parts.missing.empty()) context.exit = Exit::kPartial;
+    return;
+  }
+  if (!view.last) context.say(view.text + "If this command is stopped, repeat it to carry on.\n");
+  await_own_work([&] { work_to_the_end(context, steward, part, worker); });
+}
+
+void work_across_cells(Context& context, const std::string& name, const WorkerFlags& worker) {
+  const Rollout part = any_of(find_shared(context, name));
+  Steward<Rollout> steward(context.zone(), part);
+  work_to_the_end(context, steward, part, worker);
+}
+
+void show_rollout_across_cells(Context& context, const std::string& name) {
+  Zone zone = context.zone();
+  Parts<Rollout> parts;
+  context.show([&] { return view_of(name, parts = look_for(zone, name).require_some()); });
+  if (!parts.missing.empty()) context.exit = Exit::kPartial;
+}
+
+void change_across_cells(Context& context, const std::string& name, Client::Method<v1::ChangeRequest, Rollout> call) {
+  Parts<Rollout> parts = find_shared(context, name);
+  if (cells_at_work(parts).empty() && parts.missing.empty() && call != &Stub::CancelRollout)
+    throw Error(Exit::kRefused, fmt::format("rollout {} is already over; start another", name));
+  if (call == &Stub::ResumeRollout) {
+    resume(context, parts);
+  } else {
+    call_in_cells(
+        context, cells_at_work(parts), "Repeat this command",
+        [&](Context& cell, const std::string& cell_name) { parts.answers.at(cell_name) = change(cell, call, name); });
+  }
+  // The cells keep their records until they are told that it is over in all.
+  if (call == &Stub::CancelRollout) Steward<Rollout>(context.zone(), any_of(parts)).settle();
+  context.print(view_of(name, parts));
+  require_no_missing(silent_among(parts.missing, context));
+}
+
+void update_across_cells(Context& context, const v1::UpdateRolloutRequest& request) {
+  const Parts<Rollout> parts = find_shared(context, request.name());
+  require_no_missing(parts.missing);
+  if (cells_at_work(parts).empty())
+    throw Error(Exit::kRefused, fmt::format("rollout {} is already over; start another", request.name()));
+  v1::UpdateRolloutRequest same_in_all = request;
+  same_in_all.clear_name();
+  same_in_all.clear_max_hosts();
+  same_in_all.clear_cap_bytes_per_s();
+  if (same_in_all.ByteSizeLong() > 0) {
+    same_in_all.set_name(request.name());
+    call_in_cells(context, cells_at_work(parts), "Repeat this command", [&](Context& cell, const std::string&) {
+      cell.client().call(&Stub::UpdateRollout, cell.dated(same_in_all));
+    });
+  }
+  NewLimits limits;
+  if (request.has_max_hosts()) limits.limit = request.max_hosts();
+  if (request.has_cap_bytes_per_s()) limits.cap_bytes_per_s = request.cap_bytes_per_s();
+  context.print(view_of(request.name(), Steward<Rollout>(context.zone(), any_of(parts)).set(limits)));
+}
+
+v1::TakeRolloutHostResponse take_across_cells(Context& context, const v1::TakeRolloutHostRequest& request) {
+  const Parts<Rollout> parts =
+      Steward<Rollout>(context.zone(), any_of(find_shared(context, request.rollout()))).settle().require_some();
+  for (const auto& [name, part] : parts.answers) {
+    if (parts.missing.contains(name) || part.counts().ready() == 0 || !reason_to_halt(parts.answers).empty()) continue;
+    Context cell = context.in_cell(name);
+    v1::TakeRolloutHostResponse taken = cell.client().call(&Stub::TakeRolloutHost, cell.dated(request));
+    if (taken.host().empty()) continue;
+    context.flags.cells = {name};
+    context.enter_cell();
+    return taken;
+  }
+  v1::TakeRolloutHostResponse none;
+  none.mutable_rollout()->set_name(request.rollout());
+  const std::vector<std::string> at_work = cells_at_work(parts);
+  if (!at_work.empty()) *none.mutable_rollout() = parts.answers.at(at_work.front());
+  if (at_work.empty() && parts.missing.empty()) *none.mutable_rollout() = any_of(parts);
+  return none;
+}
+
+void spread_halt(Context& context, const std::string& name) {
+  if (context.cells().size() < 2) return;
+  const Rollout part = context.client().get(&Stub::GetRollout, name);
+  if (!part.has_zone()) return;
+  const auto cells = context.cells() | std::views::keys;
+  const Missing missing = Steward<Rollout>(context.zone_of({cells.begin(), cells.end()}), part).settle().missing;
+  if (!missing.empty()) fmt::print(stderr, "baton: the rollout may go on where {}\n", printable(describe(missing)));
+}
+
+}  // namespace baton::cli

@@ -1,0 +1,20 @@
+// What baton rollout does in a zone. A rollout has the same name in each of its cells.
+#pragma once
+
+#include "cli/rollouts/worker.h"
+
+namespace baton::cli {
+
+// With a command in `worker`, it works on the rollout to its end.
+void start_across_cells(Context& context, const v1::StartRolloutRequest& request, const WorkerFlags& worker);
+void work_across_cells(Context& context, const std::string& name, const WorkerFlags& worker);
+void show_rollout_across_cells(Context& context, const std::string& name);
+void change_across_cells(Context& context, const std::string& name,
+                         Client::Method<v1::ChangeRequest, v1::Rollout> call);
+void update_across_cells(Context& context, const v1::UpdateRolloutRequest& request);
+// The answer's rollout is over only if it is in every cell.
+v1::TakeRolloutHostResponse take_across_cells(Context& context, const v1::TakeRolloutHostRequest& request);
+// After a host was reported failed in one cell. Outside a zone it does nothing.
+void spread_halt(Context& context, const std::string& name);
+
+}  // namespace baton::cli

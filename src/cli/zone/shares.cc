@@ -1,0 +1,165 @@
+// A cell's next write follows from the latest reading of each cell.
+#include "cli/zone/shares.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/check.h"
+
+namespace baton::cli {
+namespace {
+
+using v1::ZoneShare;
+using Counts = google::protobuf::Map<std::string, uint64_t>;
+
+int64_t count_for(const Counts& counts, const std::string& cell) {
+  const auto found = counts.find(cell);
+  return found == counts.end() ? 0 : static_cast<int64_t>(found->second);
+}
+
+void raise(Counts& counts, const std::string& cell, int64_t count) {
+  if (count > count_for(counts, cell)) counts[cell] = count;
+}
+
+bool is_first(const ZoneShare& share) {
+  return share.cell() == share.cells(0);
+}
+
+// Below 0 if the zone's limit was lowered by more than the first cell had.
+int64_t balance(const ZoneShare& share) {
+  int64_t places = is_first(share) ? share.limit() : 0;
+  for (const auto& [cell, count] : share.received()) places += static_cast<int64_t>(count);
+  for (const auto& [cell, count] : share.given()) places -= static_cast<int64_t>(count);
+  return places;
+}
+
+// With the places that are on their way to it.
+int64_t due_to(const std::string& cell, const Holdings& all) {
+  const ZoneShare& share = all.held.at(cell).share;
+  int64_t places = balance(share);
+  for (const auto& [other, holding] : all.held)
+    places += std::max<int64_t>(0, count_for(holding.share.given(), cell) - count_for(share.received(), other));
+  return places;
+}
+
+ZoneShare::Stage stage_of(const ZoneShare& own, const Holdings& all) {
+  ZoneShare::Stage stage = std::cmp_equal(all.held.size(), own.cells_size()) ? ZoneShare::STARTED : ZoneShare::STARTING;
+  for (const auto& [cell, holding] : all.held) stage = std::max(stage, holding.share.stage());
+  const bool are_all_known = std::cmp_equal(all.held.size() + all.gone.size(), own.cells_size());
+  const bool are_all_over = std::ranges::all_of(all.held | std::views::values, &Holding::is_over);
+  return stage == ZoneShare::STARTED && are_all_known && are_all_over ? ZoneShare::OVER : stage;
+}
+
+void learn_from(const Holding& other, ZoneShare& share) {
+  const ZoneShare& theirs = other.share;
+  if (theirs.limit_edition() > share.limit_edition() ||
+      (theirs.limit_edition() == share.limit_edition() && is_first(theirs))) {
+    share.set_limit(theirs.limit());
+    share.set_limit_edition(theirs.limit_edition());
+  }
+  const int64_t still_in_use = std::max<int64_t>(0, int64_t{other.taken} - other.places);
+  raise(*share.mutable_received(), theirs.cell(), count_for(theirs.given(), share.cell()) - still_in_use);
+  // A restore of this cell's store may have lost the gift.
+  raise(*share.mutable_given(), theirs.cell(), count_for(theirs.received(), share.cell()));
+}
+
+// Idle places go first. For the rest, each cell gives in proportion to what it holds.
+void pay_first_cell(Holding& own, const Holdings& all) {
+  const auto owed = static_cast<int64_t>(places_owed(all));
+  const int64_t held = balance(own.share);
+  if (held <= 0) return;
+  int64_t held_by_all = held;
+  for (const auto& [cell, holding] : all.held) {
+    if (holding.answers && cell != own.share.cell()) held_by_all += std::max<int64_t>(0, balance(holding.share));
+  }
+  const int64_t part = std::max(held - own.wanted, (owed * held + held_by_all - 1) / held_by_all);
+  (*own.share.mutable_given())[own.share.cells(0)] += std::min({part, owed, held});
+}
+
+// `settled` is how many of its places are not new to the zone. It has no more right to the others than any cell has.
+void give_spare_places(Holding& own, int64_t settled, const Holdings& all) {
+  const int64_t kept = std::max<int64_t>(own.taken, std::min<int64_t>(settled, own.wanted));
+  const int64_t spare = balance(own.share) - kept;
+  if (spare <= 0) return;
+  std::map<std::string, uint64_t> wants;
+  for (const auto& [cell, holding] : all.held) {
+    const int64_t lacks = holding.wanted - (cell == own.share.cell() ? kept : due_to(cell, all));
+    if (holding.answers && lacks > 0) wants[cell] = lacks;
+  }
+  for (const auto& [cell, places] : deal(spare, wants)) {
+    if (cell != own.share.cell() && places > 0) (*own.share.mutable_given())[cell] += places;
+  }
+}
+
+// The cells that are not over have equal parts. Commands may differ in what they know of a silent cell, so a part that
+// is right by what any of them might know is left alone.
+uint64_t cap_of(const Holding& own, const Holdings& all, bool is_new) {
+  const uint64_t whole = own.share.cap_bytes_per_s();
+  const auto over = static_cast<size_t>(std::ranges::count_if(all.held | std::views::values, &Holding::is_over));
+  if (whole == 0 || (own.is_over && !is_new)) return own.is_over ? own.cap_bytes_per_s : 0;
+  const auto part_of = [whole](size_t cells) { return std::max<uint64_t>(1, whole / std::max<size_t>(cells, 1)); };
+  const uint64_t least = part_of(own.share.cells_size() - over);
+  return is_new ? least : std::clamp(own.cap_bytes_per_s, least, part_of(all.held.size() - over));
+}
+
+}  // namespace
+
+std::optional<Holding> next_holding(const std::string& cell, const Holdings& all, const NewLimits& limits) {
+  const Holding& before = all.held.at(cell);
+  Holdings after = all;
+  Holding& own = after.held.at(cell);
+  ZoneShare& share = own.share;
+  BATON_CHECK(share.cell() == cell && (!limits.limit || is_first(share)));
+  share.set_stage(stage_of(share, all));
+  for (const auto& [other, holding] : all.held) {
+    if (other != cell) learn_from(holding, share);
+  }
+  if (limits.limit && *limits.limit != share.limit()) {
+    share.set_limit(*limits.limit);
+    share.set_limit_edition(share.limit_edition() + 1);
+  }
+  if (limits.cap_bytes_per_s) share.set_cap_bytes_per_s(*limits.cap_bytes_per_s);
+
+  own.places = 0;
+  if (share.stage() != ZoneShare::STARTING && share.limit() > 0) {
+    const bool has_new_places =
+        is_first(share) && (before.share.stage() == ZoneShare::STARTING || share.limit() > before.share.limit());
+    if (after.held.contains(share.cells(0)) && places_owed(after) > 0) {
+      pay_first_cell(own, after);
+    } else {
+      give_spare_places(own, has_new_places ? before.places : balance(share), after);
+    }
+    own.places = std::max<int64_t>(0, balance(share));
+  }
+  own.cap_bytes_per_s = cap_of(own, all, share.cap_bytes_per_s() != before.share.cap_bytes_per_s());
+
+  if (own.places == before.places && own.cap_bytes_per_s == before.cap_bytes_per_s &&
+      google::protobuf::util::MessageDifferencer::Equals(share, before.share)) {
+    return std::nullopt;
+  }
+  share.set_version(share.version() + 1);
+  return own;
+}
+
+uint64_t places_owed(const Holdings& all) {
+  return std::max<int64_t>(0, -due_to(all.held.begin()->second.share.cells(0), all));
+}
+
+std::map<std::string, uint64_t> deal(uint64_t places, const std::map<std::string, uint64_t>& wants) {
+  uint64_t total = 0;
+  for (const auto& [cell, want] : wants) total += want;
+  if (total <= places) return wants;
+  std::map<std::string, uint64_t> dealt;
+  std::multimap<uint64_t, std::string, std::greater<>> by_remainder;
+  uint64_t left = places;
+  for (const auto& [cell, want] : wants) {
+    left -= dealt[cell] = places * want / total;
+    by_remainder.emplace(places * want % total, cell);
+  }
+  for (const auto& [remainder, cell] : by_remainder | std::views::take(left)) ++dealt[cell];
+  return dealt;
+}
+
+}  // namespace baton::cli
