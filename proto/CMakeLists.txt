@@ -15,3 +15,8 @@ baton_proto(baton_services
   USES baton_messages PkgConfig::GRPC)
 
 baton_proto(baton_standard_messages FILES baton/standard_services.proto USES protobuf::libprotobuf)
+
+baton_proto(baton_zone_service
+  FILES baton/v1/zone_service.proto
+  SERVICES baton/v1/zone_service.proto
+  USES baton_messages PkgConfig::GRPC)

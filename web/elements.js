@@ -16,7 +16,14 @@ export const section = (title, ...children) => html("section", {}, title && html
 
 export const note = (text, tone = "faint") => text && html("p", { class: tone }, text);
 
-export const link = (kind, name, text = name) => html("a", { href: `#${kind}=${name}` }, text);
+export const place = () => new URLSearchParams(location.hash.slice(1));
+
+// On a zone's page, a link stays in the cell that is shown, unless it names one.
+export const link = (kind, name, text = name, cell = place().get("cell")) =>
+  html("a", { href: `#${new URLSearchParams({ ...(cell && { cell }), [kind]: name })}` }, text);
+
+// The first column of a table whose rows are from several cells.
+export const cellColumn = (rows) => rows.some(({ cell }) => cell) && { Cell: ({ cell }) => link("cell", cell) };
 
 const TONES = {
   RUNNING: "work",

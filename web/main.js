@@ -1,13 +1,16 @@
 // Shows the view that the address names, and refreshes it while the tab is visible.
+import { html, place } from "./elements.js";
 import { rolloutView } from "./rollouts.js";
 import { drainView, fleetView, migrationView } from "./views.js";
+import { zoneView } from "./zone.js";
 
 const REFRESH_MS = 1000;
 const TIMEOUT_MS = 8000;
 
 const main = document.querySelector("main");
 const trouble = document.querySelector("#trouble");
-const place = () => new URLSearchParams(location.hash.slice(1));
+// Their names, once the server has said. A controller has none.
+let cells;
 
 // The link from `baton web` ends in a pass. It is moved out of the address, so that addresses are safe to share.
 function keepPass() {
@@ -28,11 +31,19 @@ async function get(what, query = {}) {
   return body;
 }
 
-function view() {
+function clusterView(get) {
   if (place().has("migration")) return migrationView(get, place().get("migration"));
   if (place().has("drain")) return drainView(get, place().get("drain"));
   if (place().has("rollout")) return rolloutView(get, place().get("rollout"));
   return fleetView(get);
+}
+
+async function view() {
+  cells ??= await get("cells");
+  if (cells.length === 0) return clusterView(get);
+  const cell = place().get("cell");
+  if (!cell) return zoneView(get, cells);
+  return [html("h1", {}, `Cell ${cell}`), ...(await clusterView((what, query) => get(what, { ...query, cell })))];
 }
 
 // Parts that have not changed stay, and so do their tooltips and selected text.

@@ -1,5 +1,5 @@
 // The fleet's list of rollouts, and the view of one: its hosts by state and by rack, and those that need attention.
-import { badge, figures, html, link, note, progress, section, table } from "./elements.js";
+import { badge, cellColumn, figures, html, link, note, progress, section, table } from "./elements.js";
 import { count, duration } from "./format.js";
 
 // In the order in which they fill a bar.
@@ -18,7 +18,7 @@ function timeLeft({ state, seconds_left: seconds }) {
   return seconds === undefined ? "not known" : `about ${duration(1000 * seconds)}`;
 }
 
-export async function rolloutsSection(get) {
+export async function allRollouts(get) {
   const rollouts = [];
   let token = "";
   do {
@@ -26,8 +26,15 @@ export async function rolloutsSection(get) {
     rollouts.push(...page.rollouts);
     token = page.next_page_token;
   } while (token);
+  return rollouts;
+}
+
+export const rolloutsSection = async (get) => rolloutsTable(await allRollouts(get), 10);
+
+export function rolloutsTable(rollouts, most) {
   const columns = {
-    Rollout: (rollout) => link("rollout", rollout.name),
+    ...cellColumn(rollouts),
+    Rollout: (rollout) => link("rollout", rollout.name, rollout.name, rollout.cell),
     State: (rollout) => badge(rollout.state),
     Done: doneOf,
     Hosts: ({ counts }) => `${count(counts.done)} of ${count(total(counts))}`,
@@ -37,7 +44,7 @@ export async function rolloutsSection(get) {
     "Held up by": waitOf,
   };
   const isOpen = (rollout) => ["RUNNING", "PAUSED", "HALTED"].includes(rollout.state);
-  const shown = rollouts.sort((a, b) => isOpen(b) - isOpen(a) || b.created_at - a.created_at).slice(0, 10);
+  const shown = rollouts.sort((a, b) => isOpen(b) - isOpen(a) || b.created_at - a.created_at).slice(0, most);
   return rollouts.length > 0 && section("Rollouts", table(shown, columns));
 }
 

@@ -1,6 +1,6 @@
 // The three views: the fleet, one drain and one migration. Each takes a function that fetches data, and gives elements.
 import { pausesChart, workLeftChart } from "./charts.js";
-import { badge, figures, html, link, note, progress, section, table } from "./elements.js";
+import { badge, cellColumn, figures, html, link, note, progress, section, table } from "./elements.js";
 import { bytes, count, duration, words } from "./format.js";
 import { lanesChart } from "./lanes.js";
 import { rolloutsSection } from "./rollouts.js";
@@ -29,9 +29,10 @@ function selection({ hosts, racks, labels }) {
   return parts.slice(0, 3).join(", ") + (parts.length > 3 ? ` and ${count(parts.length - 3)} more` : "");
 }
 
-function drainsSection(drains, more) {
+export function drainsSection(drains, more) {
   const columns = {
-    Drain: (drain) => link("drain", drain.name),
+    ...cellColumn(drains),
+    Drain: (drain) => link("drain", drain.name, drain.zone?.id ?? drain.name, drain.cell),
     Of: (drain) => selection(drain.selector),
     State: (drain) => badge(drain.state),
     Done: doneOf,

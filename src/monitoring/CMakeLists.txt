@@ -9,6 +9,9 @@ foreach(file ${page_files})
 endforeach()
 file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/generated/page_files.inc CONTENT "@literals@" @ONLY)
 
+baton_library(baton_page_files SOURCES page_files.cc USES baton_http nlohmann_json::nlohmann_json)
+target_include_directories(baton_page_files PRIVATE ${PROJECT_BINARY_DIR}/generated)
+
 baton_library(baton_monitoring
   SOURCES metrics.cc web_page.cc
-  USES baton_control baton_http absl::strings nlohmann_json::nlohmann_json)
+  USES baton_control baton_page_files absl::strings nlohmann_json::nlohmann_json)

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "migration/guest_loss.h"
+#include "monitoring/page_files.h"
 
 namespace baton::monitoring {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 using http::Request;
 using http::Respond;
 using http::Response;
+using monitoring::refusal;
 
 // No answer grows with the fleet, but for a rollout's line for each rack.
 constexpr uint32_t kRows = 50;
@@ -28,32 +30,9 @@ constexpr Duration kMaxAge = 3s;
 // Names are plain, so nothing needs unescaping.
 using Query = std::map<std::string, std::string>;
 
-const std::map<std::string_view, std::string_view> kFiles = {
-#include "page_files.inc"
-};
-
-const std::map<std::string, std::string> kContentTypes = {
-    {".css", "text/css"},
-    {".html", "text/html; charset=utf-8"},
-    {".js", "text/javascript"},
-    {".svg", "image/svg+xml"},
-};
-
-Response refusal(unsigned status, std::string_view why) {
-  using nlohmann::json;
-  return {.status = status, .body = json{{"error", why}}.dump(-1, ' ', false, json::error_handler_t::replace)};
-}
-
 Response refusal(const absl::Status& status) {
   const unsigned code = absl::IsNotFound(status) ? 404 : absl::IsInvalidArgument(status) ? 400 : 503;
   return refusal(code, std::string{status.message()});
-}
-
-Response file_at(const std::string& path) {
-  const auto file = kFiles.find(path == "/" ? "/index.html" : path);
-  if (file == kFiles.end()) return refusal(404, "there is no such page");
-  return {.content_type = kContentTypes.at(std::filesystem::path{file->first}.extension()),
-          .body = std::string{file->second}};
 }
 
 std::string to_json(const google::protobuf::Message& message) {
@@ -153,6 +132,8 @@ void answer(control::Controller& controller, const control::Caller& caller, cons
   control::Api& api = controller.api();
   if (path == "/api/summary") {
     summarize(controller, caller, /*strict=*/false, respond);
+  } else if (path == "/api/cells") {
+    respond([] { return Response{.body = "[]"}; });
   } else if (path == "/api/cordoned") {
     api.list_hosts(cordoned_hosts_request(query["cordon"], query["token"]), reply_with<v1::ListHostsResponse>(respond));
   } else if (path == "/api/unrecorded") {
@@ -199,16 +180,8 @@ WebPage::WebPage(const std::string& address, security::Trust* trust, boost::asio
                  control::Controller& controller)
     : server_({address, "the web page", "--web"}, trust,
               [&io, &controller](const Request& request, const Respond& respond) {
+                if (auto response = file_or_refusal(request)) return respond([response] { return *response; });
                 const std::pair<std::string, std::string> target = absl::StrSplit(request.target, '?');
-                if (!target.first.starts_with("/api/")) return respond([target] { return file_at(target.first); });
-                if (request.caller.empty()) {
-                  return respond([] {
-                    return refusal(
-                        401,
-                        "this needs a viewer's or an operator's pass that is current by this controller's clock: "
-                        "run `baton web`");
-                  });
-                }
                 const control::Caller caller{request.caller};
                 const auto call = [&controller, caller, path = target.first, query = parse_query(target.second),
                                    respond] { answer(controller, caller, path, query, respond); };

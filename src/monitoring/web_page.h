@@ -1,5 +1,6 @@
 // Serves the files in web/, which anyone may have, and the data that they show, which needs a pass.
 //
+//   /api/cells                         none, unlike baton-zone
 //   /api/summary                       the counts of the fleet
 //   /api/drains?state=RUNNING          as ListDrains and ListMigrations, but only the newest few
 //   /api/migrations?state=FAILED&drain=NAME

@@ -41,6 +41,7 @@ def test_it_has_no_program_of_the_simulation(programs):
         "baton-power",
         "baton-qemu",
         "baton-store",
+        "baton-zone",
     }
     assert {program.name for program in programs.iterdir()} == names
 

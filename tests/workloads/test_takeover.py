@@ -3,6 +3,7 @@
 import collections
 from types import SimpleNamespace
 
+from workload import cells
 from workload.checker import control_plane
 
 
@@ -31,7 +32,7 @@ def test_the_api_is_back_once_the_last_client_has_the_answer_to_a_new_call():
     readers = [{"client": "reader", "due": [99, 103, 104], "ms": [5, 9000, ms]} for ms in (1000, 3000)]
     timeline = SimpleNamespace(
         events=collections.defaultdict(list, api_calls=readers),
-        plan=SimpleNamespace(hollow_processes=[object()], controllers=["controller0"]),
+        plan=SimpleNamespace(hollow_processes=[object()], controllers=["controller0"], cells=cells.make(1, 1, 1)),
         faults=[SimpleNamespace(kind="crash", hosts={"controller0"}, began=100, healed=102)],
     )
     assert control_plane.compute(timeline)["api_back_s"] == 5

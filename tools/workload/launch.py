@@ -72,7 +72,8 @@ def _run(plan, paths, isolated, out, alongside):
     fleet.make_certificates()
     fleet.add(plan.nodes)
     if plan.real_guests:
-        real_guests.make_images(plan, paths.storage)
+        for cell in plan.cells:
+            real_guests.make_images(plan, fleet.storage_of(cell))
         real_guests.make_network(plan, network)
     with confined_to(cores.for_hosts):
         emulating = emulators.start(network, plan, paths.programs, paths.history) if isolated else []

@@ -41,6 +41,8 @@ def from_document(document):
                 _check_group(getattr(action, verb), groups, f"actions.{i}.{verb}")
         if isinstance(action, schema.Restore):
             _check_restore(workload, i)
+        if workload.cells > 1 and (isinstance(action, schema.Restore) or getattr(action, "waves", False)):
+            raise Invalid(f"actions.{i}", "a restore, and a rollout in waves, need cells = 1")
     _check_faults(workload, hosts)
     return workload
 

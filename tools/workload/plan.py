@@ -1,13 +1,14 @@
 """Expands a workload's groups into named hosts and VMs. The same file and seed always give the same plan."""
 
 import collections
+import functools
 import heapq
 import itertools
 import random
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
-from . import packing, schema
+from . import cells, packing, schema
 from .hollow.processes import deal
 
 MIB = 1 << 20
@@ -23,6 +24,7 @@ class Host:
     name: str
     rack: str
     group: schema.HostGroup
+    cell: int = 0
 
     def excess(self, vms: Iterable["Vm"]) -> str | None:
         return packing.excess((vm.amounts for vm in vms), packing.limits_of(self.group))
@@ -77,9 +79,9 @@ class Vm:
 class Plan:
     def __init__(self, workload):
         self.workload = workload
-        # No dash, so that no group's host can have one of these names.
-        self.controllers = [f"controller{i}" for i in range(workload.controllers)]
-        self.store_members = [f"store{i}" for i in range(workload.store_members)]
+        self.cells = cells.make(workload.cells, workload.controllers, workload.store_members)
+        self.controllers = [name for cell in self.cells for name in cell.controllers]
+        self.store_members = [name for cell in self.cells for name in cell.store_members]
         self.hosts = {host.name: host for host in self._expand_hosts()}
         self.vms = {vm.name: vm for vm in self._expand_vms()}
         self._keep_to_limits()
@@ -101,13 +103,24 @@ class Plan:
     def hosts_of(self, group, first=0):
         return [host for host in self.hosts.values() if host.group.group == group][: first or None]
 
+    def cell_of(self, name: str | None) -> int | None:
+        """Of a VM, a host, a rack or a node."""
+        return self.vms[name].host.cell if name in self.vms else self._cells.get(name)
+
+    @functools.cached_property
+    def _cells(self) -> dict[str | None, int]:
+        named = {name: host.cell for host in self.hosts.values() for name in (host.name, host.rack)}
+        named |= {name: hosts[0].cell for name, hosts in self.hollow_processes.items()}
+        return named | {name: cell.number for cell in self.cells for name in (*cell.controllers, *cell.store_members)}
+
     def vms_of(self, group):
         return [vm for vm in self.vms.values() if vm.group.group == group]
 
     def _expand_hosts(self):
         for group in self.workload.hosts:
             for i in range(group.count):
-                yield Host(f"{group.group}-{i}", f"{group.group}-rack-{i % group.racks}", group)
+                rack = i % group.racks
+                yield Host(f"{group.group}-{i}", f"{group.group}-rack-{rack}", group, rack % self.workload.cells)
 
     def _expand_tenant_flows(self):
         """From each drained host to the hosts that are never drained, in turn; if there are none, to any other."""

@@ -4,14 +4,17 @@ import contextlib
 import json
 import sys
 
-from . import history
+from . import cells, history
 from .checker import summarize
 
 _VIOLATIONS_SHOWN = 12
+_READS = {"api_ms": "API", "recent_api_ms": "recent"}
 
 
 def conclude(plan, events, out):
     """Returns the exit status."""
+    for event in events:
+        cells.qualify(plan, event)
     history.write(out / "history.jsonl", events)
     summary = summarize(plan, events)
     (out / "summary.json").write_text(json.dumps(summary, indent=2) + "\n")
@@ -47,6 +50,10 @@ def _lines(summary):
     yield "abort", _spread(summary["abort_s"], "s")
     yield "API", _spread(summary["api_ms"], "ms")
     yield "API, recent", _spread(summary["recent_api_ms"], "ms")
+    for name, cell in summary["cells"].items():
+        drain = _say(cell, drain_s="drain {:.2f} s", drain_over_floor="{:.3f} times its floor")
+        reads = (f"{label} p99 {cell[key]['p99']} ms" for key, label in _READS.items() if cell[key]["p99"] is not None)
+        yield name, "; ".join(filter(None, (drain, *reads)))
     yield "races", _say(summary, stale_acks="{} stale acknowledgments", pauses_undone="{} pauses undone")
     yield "cost", _say(summary, sent_over_state="sent {:.2f} times the state", cpu_s_per_gib="{:.2f} CPU s a GiB")
     yield "storage", _say(summary, storage_requests="{} requests")

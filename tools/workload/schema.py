@@ -253,6 +253,7 @@ class Workload:
     limit_s: float = key(600, above=0)
     controllers: int = key(1, least=1)
     store_members: int = key(1, least=1)
+    cells: int = key(1, least=1, most=100)
     tls: bool = True
     fence_after_s: float = key(0, most=86400)
     fence_together: bool = False

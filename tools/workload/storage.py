@@ -1,5 +1,6 @@
 """A workload's [storage]: slows the guests' storage for the actions, and counts what the hosts ask of it meanwhile."""
 
+import collections
 import contextlib
 from collections.abc import AsyncIterator
 
@@ -16,17 +17,18 @@ async def slowed(fleet: Fleet, history: History) -> AsyncIterator[None]:
         yield
         return
     before = await _requests(fleet)
-    if fleet.file_server:
-        fleet.file_server.serve(speed.delay_ms, speed.requests_s)
+    for server in fleet.file_servers.values():
+        server.serve(speed.delay_ms, speed.requests_s)
+    in_cell = collections.Counter(map(fleet.plan.cell_of, fleet.hollow_hosts))
     for name, orders in fleet.hollow_orders.items():
-        share = len(fleet.plan.hollow_processes[name]) / len(fleet.hollow_hosts)
+        share = len(fleet.plan.hollow_processes[name]) / in_cell[fleet.plan.cell_of(name)]
         orders.give(action="SET_STORAGE", storage_delay_ms=speed.delay_ms, storage_requests_s=share * speed.requests_s)
     yield
     history.record("storage", requests=await _requests(fleet) - before)
 
 
 async def _requests(fleet: Fleet) -> int:
-    total = requests_in(fleet.file_server.counts()) if fleet.file_server else 0
+    total = sum(requests_in(server.counts()) for server in fleet.file_servers.values())
     for orders in fleet.hollow_orders.values():
         total += await orders.ask(action="COUNT_STORAGE_REQUESTS")
     return total

@@ -129,16 +129,20 @@ bool needs_creating(const Parts<Rollout>& parts, const v1::StartRolloutRequest& 
   return !cells_without(parts).empty() && std::ranges::all_of(parts.answers | std::views::values, is_starting);
 }
 
-void work_to_the_end(Context& context, Steward<Rollout>& steward, const Rollout& part, const WorkerFlags& worker) {
-  run_crew(context, steward, part, worker);
-  const Parts<Rollout> parts = steward.settle().require_some();
-  context.print(view_of(part.name(), parts));
+void judge(Context& context, const Parts<Rollout>& parts) {
   const auto is_finished = [](const Rollout& each) { return each.state() == Rollout::FINISHED; };
   if (!cells_without(parts).empty() || !std::ranges::all_of(parts.answers | std::views::values, is_finished)) {
     context.exit = Exit::kFailed;
   } else if (!parts.missing.empty()) {
     throw Error(Exit::kUnreachable, describe(parts.missing) + "; repeat this command to carry on there");
   }
+}
+
+void work_to_the_end(Context& context, Steward<Rollout>& steward, const Rollout& part, const WorkerFlags& worker) {
+  run_crew(context, steward, part, worker);
+  const Parts<Rollout> parts = steward.settle().require_some();
+  context.print(view_of(part.name(), parts));
+  judge(context, parts);
 }
 
 Rollout change(Context& cell, Client::Method<v1::ChangeRequest, Rollout> call, const std::string& name) {
@@ -217,6 +221,22 @@ void work_across_cells(Context& context, const std::string& name, const WorkerFl
   const Rollout part = any_of(find_shared(context, name));
   Steward<Rollout> steward(context.zone(), part);
   work_to_the_end(context, steward, part, worker);
+}
+
+void tend_across_cells(Context& context, const std::string& name) {
+  if (!context.spans_cells()) throw Error(Exit::kBadInput, "only a rollout across cells needs tending; add --zone");
+  Steward<Rollout> steward(context.zone(), any_of(find_shared(context, name)));
+  Parts<Rollout> parts;
+  context.follow([&] {
+    parts = steward.look().require_some();
+    const bool ends = view_of(name, parts).last || !reason_to_halt(parts.answers).empty();
+    if (ends) parts = steward.settle();
+    if (!ends) context.limit_wait(fmt::format("the rollout goes on; see 'baton rollout show {}'", name));
+    View view = view_of(name, parts);
+    view.last = ends;
+    return view;
+  });
+  judge(context, parts);
 }
 
 void show_rollout_across_cells(Context& context, const std::string& name) {

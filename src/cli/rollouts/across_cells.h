@@ -8,6 +8,8 @@ namespace baton::cli {
 // With a command in `worker`, it works on the rollout to its end.
 void start_across_cells(Context& context, const v1::StartRolloutRequest& request, const WorkerFlags& worker);
 void work_across_cells(Context& context, const std::string& name, const WorkerFlags& worker);
+// For workers that use the cells' own APIs. It follows the rollout until that is over or has halted in every cell.
+void tend_across_cells(Context& context, const std::string& name);
 void show_rollout_across_cells(Context& context, const std::string& name);
 void change_across_cells(Context& context, const std::string& name,
                          Client::Method<v1::ChangeRequest, v1::Rollout> call);

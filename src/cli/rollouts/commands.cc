@@ -203,6 +203,8 @@ void add_rollout_commands(CLI::App& app, Context& context) {
   add_change(rollout, context, "resume", "Carry on after a pause or a halt, and try blocked hosts again",
              &Stub::ResumeRollout);
   add_change(rollout, context, "cancel", "End it, and return the hosts that no worker has had", &Stub::CancelRollout);
+  add_named(rollout, "tend", "In a zone, pass its limit and its halts between the cells, as 'work' also does",
+            [&](const std::string& name) { tend_across_cells(context, name); });
   add_work(rollout, context);
   add_next(rollout, context);
   add_report(rollout, context, "done", "Report a host as maintained, which returns it to service",

@@ -31,6 +31,23 @@ struct Gathered {
   }
 };
 
+// Makes each cell's call on a thread of its own. Throws only if the request itself is bad.
+template <typename Answer>
+Gathered<Answer> gather_all(const std::map<std::string, std::function<Answer()>>& calls) {
+  std::map<std::string, std::future<Answer>> results;
+  for (const auto& [cell, call] : calls) results[cell] = std::async(std::launch::async, call);
+  Gathered<Answer> gathered;
+  for (auto& [cell, result] : results) {
+    try {
+      gathered.answers.emplace(cell, result.get());
+    } catch (const Error& error) {
+      if (error.exit() == Exit::kBadInput) throw;
+      (error.exit() == Exit::kNotFound ? gathered.not_found : gathered.missing[cell]) = error.what();
+    }
+  }
+  return gathered;
+}
+
 class Zone {
  public:
   // A strict read waits out an election in less.
@@ -39,23 +56,12 @@ class Zone {
   void add(const std::string& cell, Client client) { clients_.emplace(cell, std::move(client)); }
   std::map<std::string, Client>& clients() { return clients_; }
 
-  // Calls `ask(cell, client)` for each cell, on a thread of its own. Throws only if the request itself is bad.
+  // Calls `ask(cell, client)` for every cell at once.
   template <typename Ask>
   auto gather(const Ask& ask) {
-    using Answer = std::invoke_result_t<Ask, const std::string&, Client&>;
-    std::map<std::string, std::future<Answer>> calls;
-    for (auto& [cell, client] : clients_)
-      calls[cell] = std::async(std::launch::async, std::cref(ask), std::cref(cell), std::ref(client));
-    Gathered<Answer> gathered;
-    for (auto& [cell, call] : calls) {
-      try {
-        gathered.answers.emplace(cell, call.get());
-      } catch (const Error& error) {
-        if (error.exit() == Exit::kBadInput) throw;
-        (error.exit() == Exit::kNotFound ? gathered.not_found : gathered.missing[cell]) = error.what();
-      }
-    }
-    return gathered;
+    std::map<std::string, std::function<std::invoke_result_t<Ask, const std::string&, Client&>()>> calls;
+    for (auto& entry : clients_) calls[entry.first] = [&] { return ask(entry.first, entry.second); };
+    return gather_all(calls);
   }
 
  private:

@@ -14,7 +14,7 @@ def unexplained_errors(timeline: Timeline) -> Iterator[str]:
     for error in timeline.events["logged_error"]:
         node, t = error["node"], error["t"]
         uses_store = node in plan.controllers or node in plan.store_members
-        causes = [node, *plan.store_members] if uses_store else [node]
+        causes = [node, *plan.cells[plan.cell_of(node)].store_members] if uses_store else [node]
         if not (timeline.lately_struck(causes, t) or (uses_store and t >= _store_lost(timeline))):
             unexplained[error["message"]].append(error)
     for message, errors in unexplained.items():

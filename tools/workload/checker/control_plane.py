@@ -51,12 +51,13 @@ def _restore(events):
 
 
 def _api_back_s(timeline: Timeline, deaths: list[Fault]) -> Iterator[float]:
-    """For each API client, when every controller has been started again: until it had its next answer."""
+    """For each API client, when all of the first cell's controllers have been started again: until that cell's next
+    answer."""
     for fault in deaths:
-        if not fault.hosts >= set(timeline.plan.controllers):
+        if not fault.hosts >= set(timeline.plan.cells[0].controllers):
             continue
         for calls in timeline.events["api_calls"]:
-            if calls["client"] != "reader":
+            if calls["client"] != "reader" or calls.get("cell"):
                 continue
             asked_since = ((due, ms) for due, ms in zip(calls["due"], calls["ms"], strict=True) if due > fault.healed)
             if answers := [due + ms / 1000 for due, ms in asked_since]:

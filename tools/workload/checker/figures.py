@@ -66,6 +66,18 @@ def compute(timeline):
         "storage_requests": next((event["requests"] for event in timeline.events["storage"]), None),
         "peak_rss_mib": {"agent": _peak_rss(timeline, "host"), "controller": _peak_rss(timeline, "controller")},
         "control_plane": control_plane.compute(timeline),
+        "cells": {
+            cell.name: _of_cell(timeline, cell.number) for cell in timeline.plan.cells if timeline.workload.cells > 1
+        },
+    }
+
+
+def _of_cell(timeline: Timeline, cell: int) -> dict[str, Any]:
+    """So that the sound cells do not dilute the figures of the one that faults hit."""
+    return {
+        **_worst_drain(floor.scored_drains(timeline, cell)),
+        "api_ms": _spread(_api_latencies(timeline, recent=False, cell=cell)),
+        "recent_api_ms": _spread(_api_latencies(timeline, recent=True, cell=cell)),
     }
 
 
@@ -163,10 +175,11 @@ def _outages(timeline):
                 yield down, (before["host"], destinations.get(id(before), run["host"])), run
 
 
-def _api_latencies(timeline, recent: bool):
+def _api_latencies(timeline, recent: bool, cell: int | None = None):
     """Those of the workload's api_clients, if it has any; else the operator's own."""
     client = "reader" if timeline.workload.api_clients else "operator"
     of_client = (calls for calls in timeline.events["api_calls"] if calls["client"] == client)
+    of_client = (calls for calls in of_client if cell in (None, calls.get("cell")))
     return (ms for calls in of_client if calls.get("recent", False) == recent for ms in calls["ms"])
 
 

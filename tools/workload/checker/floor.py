@@ -27,10 +27,10 @@ class ScoredDrain:
     floor_s: float | None
 
 
-def scored_drains(timeline):
-    """Those that moved a VM."""
+def scored_drains(timeline, cell=None):
+    """Those that moved a VM; with `cell`, only their moves in that cell."""
     capacities = _Capacities(timeline.plan)
-    return [_score(timeline, capacities, requests) for requests in _overlapping_requests(timeline)]
+    return [_score(timeline, capacities, requests) for requests in _overlapping_requests(timeline, cell)]
 
 
 def predicted_floor_s(plan, measured_bytes=None):
@@ -47,11 +47,11 @@ def _least_s(capacities, destinations, moves):
     return max(_leaving_s(capacities, moves), _arriving_s(capacities, destinations, moves), _loading_s(moves))
 
 
-def _overlapping_requests(timeline):
+def _overlapping_requests(timeline, cell):
     """Lists of drains, each with its moves. A move that two drains asked for belongs to the earlier."""
     groups, counted, busy_until = [], set(), -math.inf
     for drain in sorted(timeline.drains.values(), key=lambda each: each.asked):
-        if moves := [move for move in _moves(timeline, drain) if (move.vm.name, move.ran) not in counted]:
+        if moves := [move for move in _moves(timeline, drain, cell) if (move.vm.name, move.ran) not in counted]:
             counted.update((move.vm.name, move.ran) for move in moves)
             if drain.asked > busy_until:
                 groups.append([])
@@ -70,11 +70,13 @@ def _score(timeline, capacities, requests):
     return ScoredDrain(first_asked, max(move.ran for move in moves), floor_s or None)
 
 
-def _moves(timeline, drain):
+def _moves(timeline, drain, cell):
     """Each VM's last step from the drained hosts to any other."""
     hosts = timeline.plan.hosts
     for name, arrivals in timeline.arrivals.items():
         vm, move = timeline.plan.vms[name], None
+        if cell not in (None, vm.host.cell):
+            continue
         place, until = vm.host.name, timeline.drained_at(drain, vm)
         # One that arrived only after the request had no bytes there at the request.
         was_there = timeline.host_of(vm, drain.asked) in drain.hosts

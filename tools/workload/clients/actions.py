@@ -8,6 +8,7 @@ import time
 from .. import schema
 from ..messages import pb, progress_pb, reason_name
 from ..plan import zipf_weights
+from . import zone_commands
 from .api import Refused
 
 _POLL_S = 0.1
@@ -25,8 +26,9 @@ def _budget(ms):
 
 
 class Operator:
-    def __init__(self, plan, api, reports, history, inspector, restore, rollouts):
-        self._plan = plan
+    def __init__(self, fleet, api, reports, history, inspector, restore, rollouts):
+        self._fleet = fleet
+        self._plan = plan = fleet.plan
         self._api = api
         self._reports = reports
         self._history = history
@@ -91,12 +93,21 @@ class Operator:
             )
             async with calling:
                 asked.append(time.monotonic())
-                return await self._api.call("StartDrain", request, timeout_s=5)
+                if len(set(map(self._plan.cell_of, names))) == 1:
+                    return None, [await self._api.call("StartDrain", request, timeout_s=5)]
+                started = await zone_commands.start_drain(self._fleet, request)
+                asked.append(time.monotonic())
+                return started
 
-        parts = await asyncio.gather(*map(start, [[host] for host in hosts] if action.each_host else [hosts]))
-        more = {"t_all": asked[-1], "parts": [part.name for part in parts]} if action.each_host else {}
+        started = await asyncio.gather(*map(start, [[host] for host in hosts] if action.each_host else [hosts]))
+        name_in_zone, parts = started[0][0], [part for _, parts in started for part in parts]
+        more = {"t_all": asked[-1], "parts": [part.name for part in parts]} if action.each_host or name_in_zone else {}
         self._history.record("drain", t=asked[0], drain=parts[0].name, hosts=hosts, at_s=action.at_s, **more)
-        self._tasks.create_task(self._follow(parts))
+        self._tasks.create_task(self._tend_and_follow(name_in_zone, parts) if name_in_zone else self._follow(parts))
+
+    async def _tend_and_follow(self, name_in_zone, parts):
+        async with zone_commands.tended(self._fleet, "drain", "watch", name_in_zone):
+            await self._follow(parts)
 
     async def _follow(self, parts):
         """One at a time, so that a thousand drains are no more load than one. The history has them as one."""

@@ -24,12 +24,12 @@ async def start(fleet):
     plan = fleet.plan
     clients = range(plan.workload.api_clients)
     count = math.ceil(len(clients) / _CLIENTS_PER_WORKER)
-    vms = [(vm.name, vm.host.name) for vm in plan.vms.values()] if count else []
+    vms = [(vm.name, vm.host.name, vm.host.cell) for vm in plan.vms.values()] if count else []
     plan.random("popularity").shuffle(vms)
     settings = {
         "vms": vms,
         "seed": plan.workload.seed,
-        "endpoints": fleet.controller_endpoints,
+        "endpoints": [fleet.controllers_of(cell) for cell in plan.cells],
         "credentials": fleet.operator_credentials,
         "hedge_s": plan.workload.api_hedge_ms / 1000,
         "max_age_ms": plan.workload.api_max_age_ms,
@@ -40,10 +40,10 @@ async def start(fleet):
 
 def _calls(draws, vms, popularity):
     while not vms:
-        yield "ListVms", pb.ListVmsRequest()
+        yield 0, ("ListVms", pb.ListVmsRequest())
     while True:
-        [(vm, host)] = draws.choices(vms, cum_weights=popularity)
-        yield draws.choice(
+        [(vm, host, cell)] = draws.choices(vms, cum_weights=popularity)
+        yield cell, draws.choice(
             [
                 ("GetVm", pb.GetRequest(name=vm)),
                 ("GetVm", pb.GetRequest(name=vm)),
@@ -53,13 +53,14 @@ def _calls(draws, vms, popularity):
         )
 
 
-async def _client(finishing, api, calls, history, due, hedge_s):
-    answered = []
+async def _client(finishing, apis, calls, history, due, hedge_s):
+    answered = [[] for _ in apis]
 
-    async def call(method, request, due):
+    async def call(cell, asked, due):
+        api, (method, request) = apis[cell], asked
         try:
             await (api.read(method, request, hedge_s, timeout_s=1) if hedge_s else api.call(method, request, 1))
-            answered.append((round(due, 3), round((time.monotonic() - due) * 1000, 2)))
+            answered[cell].append((round(due, 3), round((time.monotonic() - due) * 1000, 2)))
         except Refused as refusal:
             history.record("trouble", what=f"an API client's {refusal}")
 
@@ -67,14 +68,16 @@ async def _client(finishing, api, calls, history, due, hedge_s):
         while not await sleep_unless(finishing, due - time.monotonic()):
             tasks.create_task(call(*next(calls), due))
             due += 1 / _CALLS_S
-    history.record(
-        "api_calls",
-        client="reader",
-        due=[t for t, _ in answered],
-        ms=[ms for _, ms in answered],
-        recent=bool(api.headers),
-    )
-    await api.close()
+    for cell, api in enumerate(apis):
+        history.record(
+            "api_calls",
+            client="reader",
+            due=[t for t, _ in answered[cell]],
+            ms=[ms for _, ms in answered[cell]],
+            recent=bool(api.headers),
+            cell=cell,
+        )
+        await api.close()
 
 
 async def _main(finishing, clients, vms, seed, endpoints, credentials, history_path, hedge_s, max_age_ms):
@@ -83,9 +86,11 @@ async def _main(finishing, clients, vms, seed, endpoints, credentials, history_p
     async with asyncio.TaskGroup() as tasks:
         for number in clients:
             draws = random.Random(f"{seed} api client {number}")
-            api = Api(endpoints, credentials, first=number, max_age_ms=max_age_ms if number % 2 else 0)
+            apis = [
+                Api(each, credentials, first=number, max_age_ms=max_age_ms if number % 2 else 0) for each in endpoints
+            ]
             first_due = time.monotonic() + draws.random() / _CALLS_S
-            tasks.create_task(_client(finishing, api, _calls(draws, vms, popularity), history, first_due, hedge_s))
+            tasks.create_task(_client(finishing, apis, _calls(draws, vms, popularity), history, first_due, hedge_s))
 
 
 if __name__ == "__main__":

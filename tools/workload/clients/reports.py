@@ -39,25 +39,30 @@ class Reports:
     async def watch(self):
         """On every controller at once, so that a fault of one delays no report."""
         async with asyncio.TaskGroup() as self._tasks:
-            for controller in self._api.controllers:
-                self._tasks.create_task(self._watch(controller))
+            for api in self._api.cells:
+                for controller in api.controllers:
+                    self._tasks.create_task(self._watch(api, controller))
 
     async def poll(self) -> None:
         """In place of `watch`, where there are too many migrations to be sent them all each time that a watch begins.
         Reports come up to about a second late. Names sort by age, so a list need only begin at the oldest migration
         that was lately unfinished."""
+        async with asyncio.TaskGroup() as self._tasks:
+            for api in self._api.cells:
+                self._tasks.create_task(self._poll(api))
+
+    async def _poll(self, api) -> None:
         unfinished = pb.MigrationFilter(states=set(pb.Migration.State.values()) - _ENDS.keys())
         starts = collections.deque([""], maxlen=_POLLS_OF_OVERLAP)
-        async with asyncio.TaskGroup() as self._tasks:
-            while True:
-                await asyncio.sleep(_POLL_S)
-                request = pb.ListMigrationsRequest(filter=unfinished, page=pb.Page(size=1))
-                oldest = (await self._api.call("ListMigrations", request)).migrations
-                request = pb.ListMigrationsRequest(filter={"states": list(_ENDS)}, page=pb.Page(token=min(starts)))
-                for migration in await self._api.list("ListMigrations", request):
-                    self.on_migration(migration)
-                # A page begins after its token.
-                starts.extend(each.name[:-1] for each in oldest)
+        while True:
+            await asyncio.sleep(_POLL_S)
+            request = pb.ListMigrationsRequest(filter=unfinished, page=pb.Page(size=1))
+            oldest = (await api.call("ListMigrations", request)).migrations
+            request = pb.ListMigrationsRequest(filter={"states": list(_ENDS)}, page=pb.Page(token=min(starts)))
+            for migration in await api.list("ListMigrations", request):
+                self.on_migration(migration)
+            # A page begins after its token, which has no cell's name.
+            starts.extend(each.name.rpartition(":")[2][:-1] for each in oldest)
 
     async def refresh(self):
         """Afterwards, no migration that existed before is unknown."""
@@ -80,7 +85,7 @@ class Reports:
         elif self._ended[migration.name] != migration.state:
             self._history.record("trouble", what=f"{migration.name} was reported with two outcomes")
 
-    async def _watch(self, controller):
+    async def _watch(self, api, controller):
         """A thread notes when each report comes, since injecting faults can keep the event loop seconds behind."""
         loop = asyncio.get_running_loop()
         arrivals = asyncio.Queue()
@@ -88,7 +93,7 @@ class Reports:
         def follow(call):
             with contextlib.suppress(grpc.RpcError):
                 for migration in call:
-                    loop.call_soon_threadsafe(arrivals.put_nowait, (migration, time.monotonic()))
+                    loop.call_soon_threadsafe(arrivals.put_nowait, (api.named(migration), time.monotonic()))
             loop.call_soon_threadsafe(arrivals.put_nowait, None)
 
         while True:

@@ -4,7 +4,7 @@ import asyncio
 import time
 from dataclasses import dataclass, field
 
-from .. import schema
+from .. import cells, schema
 from ..machine.node import Census
 from ..observers import planner, store_metrics
 from ..plan import Plan
@@ -44,7 +44,7 @@ def needs_migration(fault):
 def candidates(fault, fleet):
     """Every node that the fault's target could turn out to be."""
     if fault.target in schema.CONTROL_TARGETS:
-        return fleet.with_role("store" if fault.target in schema.STORE_TARGETS else "controller")
+        return fleet.control_plane("store" if fault.target in schema.STORE_TARGETS else "controller")
     hosts = [*fleet.with_role("host"), *fleet.hollow_hosts.values()]
     if fault.target in schema.HOST_TARGETS:
         return hosts
@@ -163,7 +163,9 @@ class Aim:
                 if caught.done():
                     caught.result().release()
                 raise
-        return _shot_at_test_point(caught.result())
+        shot = _shot_at_test_point(caught.result())
+        cells.qualify(self._fleet.plan, vars(shot))
+        return shot
 
     def _migration_under_way(self):
         # Only precopy is long enough to be hit in passing, and only an agent that is held can be told to corrupt.

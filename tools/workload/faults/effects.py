@@ -232,7 +232,9 @@ class CutPeer(LinkFault):
             self.hosts = [self._shot.source, self._shot.destination]
             name, peers = self._shot.source, [self._shot.destination]
         else:
-            name, peers = node.name, [peer.name for peer in self._around.fleet.with_role(node.role) if peer is not node]
+            name, peers = node.name, [
+                peer.name for peer in self._around.fleet.control_plane(node.role) if peer is not node
+            ]
         return network.drop(name, towards=peers if self._fault.kind == "cut_peer" else (), coming_from=peers)
 
 

@@ -16,7 +16,7 @@ def replace(nodes):
 
 async def replace_if_needed(fleet, role):
     """If no controller is left, or the store has lost its quorum, which it regains only with every member."""
-    nodes = fleet.with_role(role)
+    nodes = fleet.control_plane(role)
     if not any(node.written_off for node in nodes):
         return
     if role == "controller":

@@ -38,10 +38,12 @@ class Switches:
 
     async def unchecked(self) -> str:
         """In words. Empty once every device has passed its check."""
-        fencing = await self._around.api.call("GetFencing", pb.GetRequest())
-        count = fencing.hosts_unchecked + fencing.hosts_failing_check
-        why = "".join(f"; {each.host}: {each.why}" for each in fencing.failing_check[:1])
-        return f"{count} power devices to pass their checks{why}" if count else ""
+        for api in self._around.api.cells:
+            fencing = await api.call("GetFencing", pb.GetRequest())
+            if count := fencing.hosts_unchecked + fencing.hosts_failing_check:
+                why = "".join(f"; {each.host}: {each.why}" for each in fencing.failing_check[:1])
+                return f"{count} power devices to pass their checks{why}"
+        return ""
 
     async def serve(self) -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -10,11 +10,20 @@ HOSTS_PER_PROCESS = 2000
 
 
 def deal(hosts):
-    """The hosts of each process, by its name. A rack stays whole unless it is too large, and busy groups are spread."""
-    racks = collections.defaultdict(list)
+    """The hosts of each process, by its name. A process has hosts of only one cell."""
+    cells = collections.defaultdict(list)
     for host in hosts:
         if host.group.hollow:
-            racks[host.rack].append(host)
+            cells[host.cell].append(host)
+    shares = (share for cell in sorted(cells) for share in _deal_cell(cells[cell]))
+    return {f"hollow{i}": share for i, share in enumerate(shares)}
+
+
+def _deal_cell(hosts):
+    """A rack stays whole unless it is too large, and busy groups are spread."""
+    racks = collections.defaultdict(list)
+    for host in hosts:
+        racks[host.rack].append(host)
     pieces = [
         rack[start : start + HOSTS_PER_PROCESS]
         for rack in racks.values()
@@ -22,9 +31,9 @@ def deal(hosts):
     ]
     # Even a small fleet has two, so that it uses a trunk.
     count = min(len(pieces), max(2, math.ceil(sum(map(len, pieces)) / HOSTS_PER_PROCESS)))
-    processes = {f"hollow{i}": [] for i in range(count)}
+    processes = [[] for _ in range(count)]
     for piece in pieces:
-        min(processes.values(), key=len).extend(piece)
+        min(processes, key=len).extend(piece)
     return processes
 
 

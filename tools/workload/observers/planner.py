@@ -9,7 +9,7 @@ from ..machine.node import Node
 
 async def find(fleet: Fleet) -> list[Node]:
     """Those that say so: none during an election."""
-    controllers = [node for node in fleet.with_role("controller") if not node.faults.total()]
+    controllers = [node for node in fleet.control_plane("controller") if not node.faults.total()]
     answers = await asyncio.gather(*(asyncio.to_thread(_plans, fleet.metrics_endpoint(n.name)) for n in controllers))
     return [node for node, plans in zip(controllers, answers) if plans]
 

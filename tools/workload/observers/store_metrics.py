@@ -7,7 +7,7 @@ import ssl
 
 async def roles(fleet):
     """By node: "leader" or "follower", for each member that answers and has a leader."""
-    members = [node for node in fleet.with_role("store") if not node.faults.total()]
+    members = [node for node in fleet.control_plane("store") if not node.faults.total()]
     answers = await asyncio.gather(*(asyncio.to_thread(_role, fleet, node.name) for node in members))
     return {node: role for node, role in zip(members, answers) if role}
 

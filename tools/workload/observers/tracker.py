@@ -4,6 +4,7 @@ import asyncio
 import collections
 from dataclasses import dataclass, field
 
+from .. import cells
 from ..history import Tail
 
 POLL_S = 0.01
@@ -24,7 +25,8 @@ class Attempt:
 
 
 class Tracker:
-    def __init__(self, history_path, offset=0):
+    def __init__(self, history_path, offset=0, plan=None):
+        self._plan = plan
         self._tail = Tail(history_path, ("run", "stop", "attempt", "attempt_over"), offset)
         self._attempts = {}
         # For each VM, the host that last began to run it.
@@ -41,6 +43,8 @@ class Tracker:
 
     def catch_up(self):
         for event in self._tail.read():
+            if self._plan:
+                cells.qualify(self._plan, event)
             getattr(self, f"_on_{event['ev']}")(event)
 
     def migrating_hosts(self):

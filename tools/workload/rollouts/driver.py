@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Coroutine
 from typing import Any
 
 from .. import schema
+from ..clients import zone_commands
+from ..clients.api import Api
 from ..faults.effects import Surroundings
 from ..messages import pb
 from ..observers.inspection import Inspector
@@ -48,8 +50,11 @@ class Rollouts:
             limits=pb.RolloutLimits(max_hosts=min(action.max_out, _LARGEST_WINDOW), max_failures=len(hosts) + 1),
             settings=settings,
         )
-        await self._call("StartRollout", request)
-        return self._finish(name, self._work(name, maintenance))
+        if len(plan.cells) == 1:
+            await self._call("StartRollout", request)
+            return self._finish(name, self._work(self._around.api, name, maintenance))
+        await zone_commands.start_rollout(self._around.fleet, request)
+        return self._finish(name, self._work_in_cells({plan.hosts[host].cell for host in hosts}, name, maintenance))
 
     async def _finish(self, name: str, work: Awaitable[None]) -> None:
         await work
@@ -60,21 +65,25 @@ class Rollouts:
     async def _call(self, method: str, request: Any) -> Any:
         return await self._around.api.call(method, request)
 
-    async def _work(self, name: str, maintenance: Maintenance) -> None:
+    async def _work_in_cells(self, cells: set[int], name: str, maintenance: Maintenance) -> None:
+        async with zone_commands.tended(self._around.fleet, "rollout", "tend", name):
+            await asyncio.gather(*(self._work(self._around.api.cells[cell], name, maintenance) for cell in cells))
+
+    async def _work(self, api: Api, name: str, maintenance: Maintenance) -> None:
         async with asyncio.TaskGroup() as tasks:
-            operator = tasks.create_task(self._leave_out_blocked_hosts(name))
-            await self._take_hosts(name, maintenance, tasks)
+            operator = tasks.create_task(self._leave_out_blocked_hosts(api, name))
+            await self._take_hosts(api, name, maintenance, tasks)
             operator.cancel()
 
-    async def _take_hosts(self, name: str, maintenance: Maintenance, tasks: asyncio.TaskGroup) -> None:
+    async def _take_hosts(self, api: Api, name: str, maintenance: Maintenance, tasks: asyncio.TaskGroup) -> None:
         """Asks for as many at once as were last said to be ready, less those in hand."""
-        etag = await self._around.api.etag()
+        etag = await api.etag()
         in_hand: set[asyncio.Task[None]] = set()
 
         async def take() -> Any:
-            taken = await self._call("TakeRolloutHost", pb.TakeRolloutHostRequest(rollout=name, etag=etag))
+            taken = await api.call("TakeRolloutHost", pb.TakeRolloutHostRequest(rollout=name, etag=etag))
             if taken.host:
-                in_hand.add(task := tasks.create_task(self._maintain_and_report(name, taken, maintenance)))
+                in_hand.add(task := tasks.create_task(self._maintain_and_report(api, name, taken, maintenance)))
                 task.add_done_callback(in_hand.discard)
             return taken
 
@@ -89,18 +98,18 @@ class Rollouts:
             if not any(taken.host for taken in answers):
                 await asyncio.sleep(_POLL_S)
 
-    async def _maintain_and_report(self, name: str, taken: Any, maintenance: Maintenance) -> None:
+    async def _maintain_and_report(self, api: Api, name: str, taken: Any, maintenance: Maintenance) -> None:
         state = "DONE" if await maintenance.maintain(taken.host) else "FAILED"
         report = pb.ReportRolloutHostRequest(rollout=name, host=taken.host, lease=taken.lease, state=state)
-        await self._call("ReportRolloutHost", report)
+        await api.call("ReportRolloutHost", report)
 
-    async def _leave_out_blocked_hosts(self, name: str) -> None:
+    async def _leave_out_blocked_hosts(self, api: Api, name: str) -> None:
         """As the runbook says, once nothing else is left. After faults, each host gets one more try."""
         may_resume = bool(self._around.fleet.plan.workload.faults)
         moving_at = time.monotonic()
         while True:
             await asyncio.sleep(_LOOK_AT_BLOCKED_S)
-            shown = await self._call("GetRollout", pb.GetRequest(name=name))
+            shown = await api.call("GetRollout", pb.GetRequest(name=name))
             blocked = [host for host in shown.hosts if host.state == pb.RolloutHost.BLOCKED]
             is_busy = shown.counts.pending or shown.counts.emptying or shown.counts.ready
             if is_busy or not blocked or any(self._will_heal(host.name) for host in blocked):
@@ -110,12 +119,12 @@ class Rollouts:
             moving_at = time.monotonic()
             if may_resume:
                 may_resume = False
-                await self._call("ResumeRollout", pb.ChangeRequest(name=name))
+                await api.call("ResumeRollout", pb.ChangeRequest(name=name))
                 continue
             for host in blocked:
                 self._around.history.record("left_out", rollout=name, host=host.name, reason=host.reason)
                 report = pb.ReportRolloutHostRequest(rollout=name, host=host.name, state="FAILED")
-                await self._call("ReportRolloutHost", report)
+                await api.call("ReportRolloutHost", report)
 
     def _will_heal(self, host: str) -> bool:
         faults = self._around.fleet.host(host).faults

@@ -19,7 +19,8 @@ def victims(plan: Plan, number: int) -> list[str]:
     """By name. For the store's leader or the planner, every node that might be it."""
     fault = plan.workload.faults[number]
     if fault.target in schema.CONTROL_TARGETS:
-        names: list[str] = plan.store_members if fault.target in schema.STORE_TARGETS else plan.controllers
+        first = plan.cells[0]
+        names: list[str] = first.store_members if fault.target in schema.STORE_TARGETS else first.controllers
         if fault.target != "controller":
             return names
     else:

@@ -4,7 +4,7 @@ import asyncio
 import time
 
 from .. import schema
-from ..clients.api import Api
+from ..clients import zone
 from ..faults.effects import Surroundings
 from ..fleet import Fleet
 from ..history import History
@@ -21,7 +21,7 @@ _POLL_S = 0.5
 async def play(fleet: Fleet, tracker: Tracker, history: History, share: int) -> None:
     """Until it is cancelled."""
     began, workload = time.monotonic(), fleet.plan.workload
-    api = Api(fleet.controller_endpoints, fleet.operator_credentials, first=share)
+    api = zone.connect(fleet, first=share)
     try:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(control_load.sample(fleet, history))
