@@ -15,6 +15,12 @@ namespace {
 using v1::Rollout;
 using v1::ZoneShare;
 
+// One cell may come to hold them all, and would refuse more.
+void check_limit(uint32_t max_hosts) {
+  constexpr uint32_t kLargestWindow = 10'000;
+  if (max_hosts == 0 || max_hosts > kLargestWindow) throw Error(Exit::kBadInput, "--max-hosts must be from 1 to 10000");
+}
+
 Parts<Rollout> look_for(Zone& zone, const std::string& name) {
   Parts<Rollout> parts = zone.gather([&](const auto&, Client& client) { return client.get(&Stub::GetRollout, name); });
   for (const auto& [cell, part] : parts.answers) {
@@ -193,6 +199,7 @@ void resume(Context& context, Parts<Rollout>& parts) {
 
 void start_across_cells(Context& context, const v1::StartRolloutRequest& request, const WorkerFlags& worker) {
   Zone zone = context.zone();
+  check_limit(request.limits().max_hosts());
   if (request.dry_run()) return dry_run(context, request, split(zone, request.selector()));
   if (request.limits().max_per_rack() > request.limits().max_hosts())
     throw Error(Exit::kBadInput,
@@ -224,7 +231,10 @@ void work_across_cells(Context& context, const std::string& name, const WorkerFl
 }
 
 void tend_across_cells(Context& context, const std::string& name) {
-  if (!context.spans_cells()) throw Error(Exit::kBadInput, "only a rollout across cells needs tending; add --zone");
+  if (!context.spans_cells()) {
+    context.client().get(&Stub::GetRollout, name);
+    throw Error(Exit::kRefused, "tending is for several cells at once; give --zone, and no --cell");
+  }
   Steward<Rollout> steward(context.zone(), any_of(find_shared(context, name)));
   Parts<Rollout> parts;
   context.follow([&] {
@@ -264,6 +274,7 @@ void change_across_cells(Context& context, const std::string& name, Client::Meth
 }
 
 void update_across_cells(Context& context, const v1::UpdateRolloutRequest& request) {
+  if (request.has_max_hosts()) check_limit(request.max_hosts());
   const Parts<Rollout> parts = find_shared(context, request.name());
   require_no_missing(parts.missing);
   if (cells_at_work(parts).empty())

@@ -169,7 +169,7 @@ void show_drain_across_cells(Context& context, const std::string& drain) {
     View view = view_of(drain, parts = find(zone, drain));
     for (const auto& [cell, part] : parts.answers) {
       if (!part.waiting_for().empty())
-        view.text += printable(fmt::format("{} waits for {}", cell, part.waiting_for())) + "\n";
+        view.text += printable(fmt::format("In cell {}: {}", cell, part.waiting_for())) + "\n";
     }
     return view;
   });
