@@ -29,8 +29,11 @@ int spawn_watchdog(const Hook::Job& job, const Descriptor& socket, pid_t& watchd
   std::string host = "BATON_HOST=" + job.host;
   std::string rollout = "BATON_ROLLOUT=" + job.rollout;
   std::vector<char*> environment{host.data(), rollout.data()};
+  std::string cell = "BATON_CELL=" + job.cell;
+  if (!job.cell.empty()) environment.push_back(cell.data());
   for (char** variable = environ; *variable; ++variable) {
     const std::string_view text = *variable;
+    if (!job.cell.empty() && text.starts_with("BATON_CELL=")) continue;
     if (!text.starts_with("BATON_HOST=") && !text.starts_with("BATON_ROLLOUT=")) environment.push_back(*variable);
   }
   environment.push_back(nullptr);

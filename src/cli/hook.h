@@ -20,6 +20,8 @@ class Hook {
     std::string command;
     std::string rollout;
     std::string host;
+    // As $BATON_CELL, unless it is empty.
+    std::string cell;
     // If there are any, the watchdog calls say_that_work_has_ended() with them, whether or not the command ever ran.
     std::vector<std::string> end_of_work_words;
   };

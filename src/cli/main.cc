@@ -66,10 +66,10 @@ void add_global_flags(CLI::App& app, Context::Flags& flags) {
       ->type_name("FILE")
       ->check(not_empty())
       ->envname("BATON_ZONE");
-  settings::add_list(app, "--cell", flags.cells, "Only these cells of the zone", settings::problem_with_name)
+  settings::add_list(app, "--cell", flags.cells, "Only these cells of the zone [$BATON_CELL]",
+                     settings::problem_with_name)
       ->type_name("NAME")
-      ->allow_extra_args(false)
-      ->envname("BATON_CELL");
+      ->allow_extra_args(false);
   CLI::Option* certs = app.add_option("--certs", flags.certs, "The directory of your certificate")
                            ->type_name("DIR")
                            ->envname("BATON_CERTS");

@@ -125,7 +125,9 @@ awaitable<void> Page::pass_on(Upstream& upstream, std::string target, http::Resp
         throw std::runtime_error(why);
       }
     } catch (const std::exception& error) {
-      why = fmt::format("the cell does not answer ({}: {})", addresses[tried], error.what());
+      const auto* system = dynamic_cast<const boost::system::system_error*>(&error);
+      why = fmt::format("the cell does not answer ({}: {})", addresses[tried],
+                        system ? system->code().message() : error.what());
       upstream.address = (tried + 1) % addresses.size();
     }
   }

@@ -8,7 +8,6 @@
 
 #include "cli/zone/steward.h"
 
-
 namespace baton::cli {
 namespace {
 

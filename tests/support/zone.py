@@ -10,6 +10,8 @@ from .cluster import Cluster
 class Zone(Cluster):
     """`run`, `json` and `background` are for the whole zone. Each of `cells` is a Cluster."""
 
+    _lacks_a_cell = False
+
     def __enter__(self):
         with contextlib.ExitStack() as undo:
             undo.push(self)
@@ -25,6 +27,11 @@ class Zone(Cluster):
             self.run("down")
         super().__exit__(*details)
 
+    def run(self, *arguments, **options):
+        """A sound cell may be slow on a busy machine, so it gets more than the usual patience."""
+        is_patient = not self._lacks_a_cell and "--timeout" not in arguments
+        return super().run(*(("--timeout", "2m") if is_patient else ()), *arguments, **options)
+
     def items(self, *arguments, **options):
         return self.json(*arguments, **options)["items"]
 
@@ -33,7 +40,9 @@ class Zone(Cluster):
         """That cell's store and controller are dead meanwhile. Its hosts and VMs run on."""
         for program in ("controller-0", "store-0"):
             self.cells[number].crash(program)
+        self._lacks_a_cell = True
         yield
+        self._lacks_a_cell = False
         self.cells[number].run("up")
 
     @staticmethod

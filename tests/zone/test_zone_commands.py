@@ -70,7 +70,9 @@ def test_a_cluster_is_a_zone_of_one_cell(cluster, tmp_path):
     file.write_text(f"[cells.a]\ncontrollers = {cluster.controllers}\ncerts = '{cluster.operator}'\n")
     assert baton("--zone", file, "host", "list").stdout == cluster.run("host", "list").stdout
     baton("--zone", file, "drain", "host-0")
-    assert "--store" in baton("--zone", file, "--dir", cluster.dir, "cluster", "backup", tmp_path / "b", status=2).stderr
+    assert (
+        "--store" in baton("--zone", file, "--dir", cluster.dir, "cluster", "backup", tmp_path / "b", status=2).stderr
+    )
 
 
 @pytest.mark.parametrize(

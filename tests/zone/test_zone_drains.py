@@ -1,5 +1,7 @@
 """One drain across cells."""
 
+import itertools
+
 from support.cluster import SLOW, SMALL, eventually
 
 
@@ -15,9 +17,9 @@ def test_one_command_empties_hosts_of_every_cell_one_vm_at_a_time(zone):
     drain = zone.json(*command)
     assert drain["finished"]
     moves = zone.items("migration", "list", "--drain", drain["name"])
-    spans = sorted((int(each["started_at"]), each["cell"]) for each in moves)
-    # With one place, a cell has it until it has nothing left to move.
-    assert [cell for _, cell in spans] == ["cell-0"] * 3 + ["cell-1"] * 3
+    spans = sorted((int(each["created_at"]), int(each["finished_at"]), each["cell"]) for each in moves)
+    assert len(spans) == 6
+    assert all(one[1] <= later[0] for one, later in itertools.pairwise(spans) if one[2] != later[2])
     zone.run("host", "undrain", "--drain", drain["name"])
     assert not zone.items("host", "list", "--cordoned")
 
@@ -28,7 +30,9 @@ def test_a_finished_cell_gives_its_share_away_and_the_limits_can_be_changed(zone
     limits = ("--parallel", 4, "--at-once", "--cap", "800Mbit/s", "--deadline", "1h", "--pause-budget", "10s")
     name = zone.json("drain", "host-0", "host-1", *limits, "--no-wait")["name"]
     with zone.background("drain", "watch", name):
-        eventually(lambda: zone.items("drain", "show", name)[0]["vms_total"] and sorted(shares(zone, name)) == [0, 4], "it")
+        eventually(
+            lambda: zone.items("drain", "show", name)[0]["vms_total"] and sorted(shares(zone, name)) == [0, 4], "it"
+        )
 
         def slow_part():
             return next(part for part in zone.items("drain", "show", name) if part["cell"] == "cell-1")

@@ -17,8 +17,8 @@ def began(folder):
     return {file.name.removeprefix("began-") for file in folder.glob("began-*")}
 
 
-def parts(zone, status=0):
-    return {part["cell"]: part for part in zone.items("rollout", "show", "kernel", status=status)}
+def parts(zone):
+    return {part["cell"]: part for part in zone.items("rollout", "show", "kernel")}
 
 
 def states(zone):
@@ -39,13 +39,14 @@ def test_the_limit_holds_while_cells_and_the_command_die_and_return(start_zone, 
     command += ("--lease-time", "10s", "--exec", PATCH)
     ended = set()
 
-    def end_one(cells=range(3)):
+    def end_one(cells=range(3), held_elsewhere=0):
         def ready():
             return sorted(host for host in began(tmp_path) - ended if int(host[5:]) % 3 in cells)
 
         eventually(ready, "a host's maintenance to begin")
         # No host returns to service between these looks, but for those that have ended.
-        assert len(set().union(began(tmp_path), *(cordoned(zone.cells[cell]) for cell in cells)) - ended) <= 4
+        out = set().union(*(cordoned(zone.cells[cell]) for cell in cells)) - ended
+        assert len(out) + held_elsewhere <= 4 and len(out | began(tmp_path) - ended) <= 4
         ended.add(host := draws.choice(ready()))
         (tmp_path / f"end-{host}").touch()
 
@@ -60,8 +61,7 @@ def test_the_limit_holds_while_cells_and_the_command_die_and_return(start_zone, 
     held = parts(zone)["cell-0"]["limits"]["max_hosts"]
     with zone.without(0), workers(2):
         while any(int(host[5:]) % 3 for host in hosts - ended):
-            end_one(cells=(1, 2))
-            assert sum(part["limits"]["max_hosts"] for part in parts(zone, status=7).values()) <= 4 - held
+            end_one(cells=(1, 2), held_elsewhere=held)
     with zone.background(*command, WORK=str(tmp_path)) as last:
         while hosts - ended:
             end_one()
@@ -75,7 +75,9 @@ def test_one_place_goes_round_every_cell_though_the_first_is_blocked(zone):
     zone.cells[0].kill("host-0")
     zone.cells[0].await_state("host", "host-0", "UNREACHABLE")
     with zone.background("rollout", "start", "kernel", "--all", "--exec", "true"):
-        eventually(lambda: zone.run("rollout", "show", "kernel", status=None).stdout.count("5 of 6 hosts done"), "the rest")
+        eventually(
+            lambda: zone.run("rollout", "show", "kernel", status=None).stdout.count("5 of 6 hosts done"), "the rest"
+        )
 
 
 def test_a_halt_in_one_cell_halts_all_until_the_zone_is_resumed(zone, tmp_path):
@@ -120,4 +122,4 @@ def test_no_host_is_begun_until_every_cell_has_the_rollout(zone):
     assert not cordoned(zone.cells[0])
     zone.cells[1].run("rollout", "cancel", "other")
     eventually(lambda: not cordoned(zone.cells[1]), "its host to return")
-    zone.run(*command, "--exec", "true")
+    zone.run(*command, "--exec", 'test "$BATON_CELL" = "cell-$((${BATON_HOST#host-} % 2))"')

@@ -58,6 +58,9 @@ void up_zone(const Context& context, const ClusterShape& shape, bool exists, con
 
 // With one --cell, `up` and `down` are for that cell alone.
 const std::string& local_dir(Context& context) {
+  const bool is_local_zone = context.flags.zone.empty() && LocalZone::exists(context.flags.dir);
+  // That reads $BATON_CELL.
+  if (is_local_zone) context.cells();
   if (context.flags.cells.empty()) return context.flags.dir;
   if (context.flags.cells.size() == 1) context.enter_cell();
   if (context.flags.cells.size() > 1 || !context.flags.controllers.empty())
@@ -142,9 +145,9 @@ void add_down(CLI::App& app, Context& context) {
   CLI::App& command = add_command(app, "down", "Stop the cluster on this machine, VMs included, and delete it",
                                   {"baton down", "baton down --keep && baton up"});
   auto& keep = on_run<bool>(command, [&](bool keep) {
+    const std::string& dir = local_dir(context);
     if (!keep && !context.flags.cells.empty())
       throw Error(Exit::kBadInput, "a cell is deleted only with its zone; add --keep, or leave out --cell");
-    const std::string& dir = local_dir(context);
     const Descriptor lock = std::filesystem::exists(dir) ? LocalCluster::lock(dir) : Descriptor{};
     if (LocalZone::exists(dir)) return down(context, LocalZone::open(dir), keep);
     down(context, LocalCluster::open_to_stop(dir), keep);

@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "cli/local/local_zone.h"
 #include "cli/output/screen.h"
+#include "settings/flags.h"
 
 namespace baton::cli {
 namespace {
@@ -57,6 +58,9 @@ const Cells& Context::cells() {
   const bool is_local = flags.zone.empty() && flags.controllers.empty() && LocalZone::exists(flags.dir);
   const std::filesystem::path file = is_local ? LocalZone::description_in(flags.dir).string() : flags.zone;
   if (file.empty() && !flags.cells.empty()) throw Error(Exit::kBadInput, "--cell needs a zone; add --zone");
+  // A rollout's command has this, and may well name its cluster in another way.
+  const char* const cell = std::getenv("BATON_CELL");
+  if (!file.empty() && flags.cells.empty() && cell != nullptr) flags.cells = settings::split_list(cell);
   return cells_.emplace(file.empty() ? Cells{} : read_zone(file));
 }
 

@@ -100,6 +100,8 @@ class Context {
   Client& client();
   // Finds that cell, and changes `flags` to those that name it as a cluster. Outside a zone it does nothing.
   void enter_cell();
+  // Empty until it has entered one.
+  const std::string& cell() const { return cell_; }
   // Whether the command is for several cells, and has not entered one.
   bool spans_cells();
   // Every cell, whatever --cell says. Empty outside a zone.

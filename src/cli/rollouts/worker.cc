@@ -127,7 +127,7 @@ class Worker {
   // A command that may outlast its lease starts only once a renewal has stored that. Its watchdog runs before that
   // renewal is sent, so there is always a process to take it back.
   void start(Job job) {
-    Hook::Job command{flags_.command, rollout_.name(), job.host};
+    Hook::Job command{flags_.command, rollout_.name(), job.host, context_.cell()};
     if (may_outlast_lease_) command.end_of_work_words = end_of_work_words(client_.access(), renewal_of(job));
     job.hook = std::make_unique<Hook>(command);
     job.must_renew = may_outlast_lease_;

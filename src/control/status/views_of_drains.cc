@@ -311,7 +311,8 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     return fmt::format("VM {}: {}", vm->name, reports_.of_migration(vm->record.migration()).progress.waiting_for());
   if (view.vms_moving() > 0 || view.vms_moved() + view.vms_blocked() == view.vms_total()) return "";
   if (view.zone().limit() > 0 && view.limits().parallel() == 0)
-    return fmt::format("waiting for a share of the zone's limit, which `baton drain watch {}` passes on", view.zone().id());
+    return fmt::format("waiting for a share of the zone's limit, which `baton drain watch {}` passes on",
+                       view.zone().id());
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {
     return "waiting for other migrations: the fleet is at its limit";
   }

@@ -1,0 +1,40 @@
+# One limit over control planes that share no store
+
+## The problem
+
+One control plane has the throughput for 100,000 hosts, but it took [45 s to restart](a-whole-zone.md), and one bad store stops everything. Cells that share nothing cure both.
+An operator still wants one command with one limit: 400 hosts out in the zone, not 40 in each of ten cells. A cell that finishes early should not leave its 40 idle, and
+the limit must hold while cells and commands die. Nothing can keep that count but the cells, since a store above them would be the single failure again.
+
+## Options
+
+None of the losers was built, but for fixed shares, which a prototype had. They were dropped on these arguments.
+
+| Option | Why not |
+| --- | --- |
+| Fixed shares | Safe. But with one cell of ten frozen, the prototype had 36 of 40 out, and finished cells give nothing back. With the default limit of 1, nine cells get 0 |
+| The command reads every limit, lowers some, and then raises others | Safe for one command. Two see the same free places and give them to different cells; each compare-and-swap is on a different cell, so both succeed. A command that dies between the two steps leaves places that nobody can tell from a silent cell's |
+| The same, with a lease in one cell to elect a command | That cell's death stops the dealing, and a lease does not stop a late write to another cell |
+| Shares as a function of which cells have finished | That set only grows, so it needs no lowering and no record. But a rollout with one blocked host never finishes, and with a limit of 1 would keep the only place for good. Nor could the limit be changed |
+| **Each cell counts all that it has ever given to, and received from, each other** | Chosen |
+
+The chosen rule is the escrow of a bounded counter; `src/cli/zone/shares.h` states it. A gift is one write to the giver, and its receipt only copies a number that never falls. So repeating,
+delaying or dropping any write is harmless, and a gift that a dead command left half done is finished by the next. It also gave two things that were not designed in:
+a restored cell finds its lost gifts in the others' receipts, and a lower limit is just a debt of the first cell, which the others pay.
+
+Safety does not depend on what a cell is thought to want, so that part is a plain guess which each command keeps to itself: a cell whose places were idle for 5 s asks for no more for 2 minutes.
+
+## Wrong first thoughts
+
+- **That lowering a limit frees a place.** The planner may begin a host between the reading and the write. So a receipt leaves out what the giver still has in use above its limit. Without that term the
+  random test in `tests/cli/shares_test.cc` exceeds the limit.
+- **That each cell could start with its share.** A finished rollout is forgotten after a day, and a zone's may take a week. A repeat of the command would then start it again there, with a second
+  share and with hosts that were done. So every cell starts with none, the places appear only once all have the rollout, and a cell keeps its record until all are over.
+- **That a halt could simply be copied.** A resumption reaches the cells one by one, and a worker that still runs would halt the first from the last. So `resume` pauses the halted cells first, and a cell is
+  halted only on readings that began after it was seen running.
+- **One loop over all cells.** A dead cell's calls take seconds, which would cost the other cells' workers their leases. Each cell has a thread.
+
+## Names
+
+There is no directory of names; every cell is asked. So a bare name is refused while a cell is silent, since that cell may have it too. The study had proposed `CELL/NAME`. `--cell` does the same
+with no change to any command or check of names, and can also say "all but the dead one".
