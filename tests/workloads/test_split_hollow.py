@@ -15,12 +15,16 @@ WORKLOAD = Path(__file__).with_name("split-hollow.toml")
 SHARES = range(6)
 
 
-def test_each_share_inflicts_its_own_part_of_the_faults(tmp_path):
+@pytest.mark.parametrize("cells", [1, 2])
+def test_each_share_inflicts_its_own_part_of_the_faults(tmp_path, cells):
+    def start(out, *flags):
+        return start_workload(WORKLOAD, out, "--set", f"cells={cells}", *flags)
+
     network = f"127.{random.randrange(128, 255)}.{random.randrange(256)}"
     flags = ["--machines", ",".join(f"{network}.{share + 1}" for share in SHARES), "--certs", tmp_path / "certs"]
     folders = [tmp_path / f"share{share}" for share in SHARES]
-    finish(start_workload(WORKLOAD, tmp_path / "certs", "--make-certs"))
-    runners = [start_workload(WORKLOAD, folders[share], *flags, "--share", str(share)) for share in SHARES]
+    finish(start(tmp_path / "certs", "--make-certs"))
+    runners = [start(folders[share], *flags, "--share", str(share)) for share in SHARES]
     try:
         finish(runners[0])
         for folder in folders[1:]:
@@ -32,7 +36,7 @@ def test_each_share_inflicts_its_own_part_of_the_faults(tmp_path):
             runner.terminate()
         for runner in runners:
             runner.wait()
-    finish(start_workload(WORKLOAD, tmp_path / "out", "--merge", *folders))
+    finish(start(tmp_path / "out", "--merge", *folders))
 
     summary = summary_in(tmp_path / "out")
     struck = {event["kind"]: sorted(event["hosts"]) for event in events_in(tmp_path / "out") if event["ev"] == "fault"}

@@ -229,6 +229,27 @@ CELL = [
         at_most={"api_ms.max": 2000, "recent_api_ms.max": 2000, "sound_hosts_called_unreachable": 0},
     ),
 ]
+# fleet.toml with its faults closer together, a restart of all controllers, and recent reads.
+_ONE_PLANE = Case(
+    "fleet-as-one",
+    "fleet",
+    {
+        "api_max_age_ms": 3000,
+        "actions.0.for_s": 120,
+        "actions.1.at_s": 5,
+        "faults": [
+            {"kind": "pause", "target": "controller", "at_s": 10, "for_s": 20},
+            {"kind": "kill", "target": "store", "at_s": 40, "for_s": 15},
+            {"kind": "crash", "target": "controller", "at_s": 70, "for_s": 15},
+            {"kind": "crash", "target": "controller_all", "at_s": 100, "for_s": 0},
+        ],
+    },
+)
+_FOUR_CELLS = _ONE_PLANE.varied("fleet-as-four", {"cells": 4, "controllers": 3})
+_FIRST_CELL_DEAD = [
+    {"kind": "crash", "target": each, "at_s": 10, "for_s": 60} for each in ("controller_all", "store_all")
+]
+ZONES = [_ONE_PLANE, _FOUR_CELLS, _FOUR_CELLS.varied("fleet-with-a-dead-cell", {"faults": _FIRST_CELL_DEAD})]
 _NAMED = {
     case.name: case
     for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM, _REAL_GUESTS, _TYPICAL_GUESTS, _DEAD_HOSTS, _CELL)
@@ -282,5 +303,6 @@ PARTS = {
     "rollouts": ROLLOUTS,
     "fencing": FENCING,
     "cells": CELL,
+    "zones": ZONES,
     "linux": REAL_GUESTS,
 }

@@ -1,10 +1,6 @@
 """A workload's cells. Two of them may give a migration or a drain the same name, so the runner says CELL:NAME."""
 
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any
-
-if TYPE_CHECKING:
-    from .plan import Plan
 
 
 @dataclass(frozen=True)
@@ -42,12 +38,3 @@ def qualified(cell: int, name: str) -> str:
 def unqualified(name: str) -> tuple[int, str]:
     cell, _, own = name.partition(":")
     return int(cell.removeprefix("cell")), own
-
-
-def qualify(plan: "Plan", event: dict[str, Any]) -> None:
-    """For an event that one of the service's programs wrote."""
-    if len(plan.cells) == 1:
-        return
-    for key in ("attempt", "migration"):
-        if isinstance(event.get(key), str) and (cell := plan.cell_of(event.get("vm") or event.get("host"))) is not None:
-            event[key] = qualified(cell, event[key])

@@ -7,6 +7,7 @@ import itertools
 import random
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
+from typing import Any
 
 from . import cells, packing, schema
 from .hollow.processes import deal
@@ -106,6 +107,14 @@ class Plan:
     def cell_of(self, name: str | None) -> int | None:
         """Of a VM, a host, a rack or a node."""
         return self.vms[name].host.cell if name in self.vms else self._cells.get(name)
+
+    def qualify(self, event: dict[str, Any]) -> None:
+        """Puts the cell in the names of an event that one of the service's programs wrote."""
+        if len(self.cells) == 1 or (cell := self.cell_of(event.get("vm") or event.get("host"))) is None:
+            return
+        for key in ("attempt", "migration"):
+            if isinstance(event.get(key), str):
+                event[key] = cells.qualified(cell, event[key])
 
     @functools.cached_property
     def _cells(self) -> dict[str | None, int]:

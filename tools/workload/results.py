@@ -4,7 +4,7 @@ import contextlib
 import json
 import sys
 
-from . import cells, history
+from . import history
 from .checker import summarize
 
 _VIOLATIONS_SHOWN = 12
@@ -14,7 +14,7 @@ _READS = {"api_ms": "API", "recent_api_ms": "recent"}
 def conclude(plan, events, out):
     """Returns the exit status."""
     for event in events:
-        cells.qualify(plan, event)
+        plan.qualify(event)
     history.write(out / "history.jsonl", events)
     summary = summarize(plan, events)
     (out / "summary.json").write_text(json.dumps(summary, indent=2) + "\n")

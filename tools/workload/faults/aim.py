@@ -4,7 +4,7 @@ import asyncio
 import time
 from dataclasses import dataclass, field
 
-from .. import cells, schema
+from .. import schema
 from ..machine.node import Census
 from ..observers import planner, store_metrics
 from ..plan import Plan
@@ -164,7 +164,7 @@ class Aim:
                     caught.result().release()
                 raise
         shot = _shot_at_test_point(caught.result())
-        cells.qualify(self._fleet.plan, vars(shot))
+        self._fleet.plan.qualify(vars(shot))
         return shot
 
     def _migration_under_way(self):

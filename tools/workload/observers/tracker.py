@@ -4,7 +4,6 @@ import asyncio
 import collections
 from dataclasses import dataclass, field
 
-from .. import cells
 from ..history import Tail
 
 POLL_S = 0.01
@@ -44,7 +43,7 @@ class Tracker:
     def catch_up(self):
         for event in self._tail.read():
             if self._plan:
-                cells.qualify(self._plan, event)
+                self._plan.qualify(event)
             getattr(self, f"_on_{event['ev']}")(event)
 
     def migrating_hosts(self):

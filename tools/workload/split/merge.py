@@ -13,7 +13,7 @@ import math
 import tomllib
 from typing import Any
 
-from .. import CannotRun, cells, reference, results, schema
+from .. import CannotRun, reference, results, schema
 from .share import EVENTS
 
 Event = dict[str, Any]
@@ -43,7 +43,7 @@ def merge(plan, programs, arguments):
     shares = [read_share(folder / EVENTS, arguments.clocks_ahead_ms) for folder in arguments.merge]
     declared = _read_faults(arguments.faults) if arguments.faults else ()
     for event in itertools.chain(*itertools.chain(*shares)):
-        cells.qualify(plan, event)
+        plan.qualify(event)
     events = combine(shares, declared, arguments.clock_error_ms / 1000)
     reference.add_expected(plan, events, programs)
     return results.conclude(plan, events, arguments.out)
