@@ -131,7 +131,7 @@ TEST(Shares, TheLimitCanBeLoweredAndRaised) {
   Model zone(12, {100, 100, 100});
   zone.settle();
   zone.settle({.limit = 3});
-  EXPECT_EQ(places_owed(zone.cells), 0);
+  EXPECT_EQ(cell_in_debt(zone.cells), std::nullopt);
   EXPECT_EQ(zone.most_out(), 3);
   zone.settle({.limit = 30});
   EXPECT_EQ(zone.most_out(), 30);
@@ -147,6 +147,21 @@ TEST(Shares, ARestoredCellLearnsWhatItHadGivenAway) {
   zone.cells.held["a"] = backup;
   zone.settle();
   EXPECT_THAT(zone.places(), ElementsAre(0, 4));
+}
+
+TEST(Shares, APlaceThatARestoredCellGaveTwiceIsTakenBack) {
+  Model zone(3, {100, 100, 100});
+  zone.settle();
+  zone.finish("b");
+  const Holding backup = zone.cells.held["b"];
+  zone.settle();
+  ASSERT_THAT(zone.places(), ElementsAre(2, 0, 1));
+  zone.cells.held["b"] = backup;
+  Holdings seen = zone.cells;
+  seen.held.erase("a");
+  zone.write(next_holding("b", seen).value());
+  zone.settle();
+  EXPECT_EQ(zone.most_out(), 3);
 }
 
 // Three commands have readings of any age, misjudge what cells want, and die. Their writes arrive in any order, late or

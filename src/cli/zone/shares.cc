@@ -27,7 +27,7 @@ bool is_first(const ZoneShare& share) {
   return share.cell() == share.cells(0);
 }
 
-// Below 0 if the zone's limit was lowered by more than the first cell had.
+// Below 0 if the zone's limit was lowered by more than the first cell had, or if a restored cell gave a place twice.
 int64_t balance(const ZoneShare& share) {
   int64_t places = is_first(share) ? share.limit() : 0;
   for (const auto& [cell, count] : share.received()) places += static_cast<int64_t>(count);
@@ -66,8 +66,8 @@ void learn_from(const Holding& other, ZoneShare& share) {
 }
 
 // Idle places go first. For the rest, each cell gives in proportion to what it holds.
-void pay_first_cell(Holding& own, const Holdings& all) {
-  const auto owed = static_cast<int64_t>(places_owed(all));
+void pay(const std::string& debtor, Holding& own, const Holdings& all) {
+  const int64_t owed = -due_to(debtor, all);
   const int64_t held = balance(own.share);
   if (held <= 0) return;
   int64_t held_by_all = held;
@@ -75,7 +75,7 @@ void pay_first_cell(Holding& own, const Holdings& all) {
     if (holding.answers && cell != own.share.cell()) held_by_all += std::max<int64_t>(0, balance(holding.share));
   }
   const int64_t part = std::max(held - own.wanted, (owed * held + held_by_all - 1) / held_by_all);
-  (*own.share.mutable_given())[own.share.cells(0)] += std::min({part, owed, held});
+  (*own.share.mutable_given())[debtor] += std::min({part, owed, held});
 }
 
 // `settled` is how many of its places are not new to the zone. It has no more right to the others than any cell has.
@@ -126,8 +126,8 @@ std::optional<Holding> next_holding(const std::string& cell, const Holdings& all
   if (share.stage() != ZoneShare::STARTING && share.limit() > 0) {
     const bool has_new_places =
         is_first(share) && (before.share.stage() == ZoneShare::STARTING || share.limit() > before.share.limit());
-    if (after.held.contains(share.cells(0)) && places_owed(after) > 0) {
-      pay_first_cell(own, after);
+    if (const std::optional<std::string> debtor = cell_in_debt(after)) {
+      pay(*debtor, own, after);
     } else {
       give_spare_places(own, has_new_places ? before.places : balance(share), after);
     }
@@ -143,8 +143,11 @@ std::optional<Holding> next_holding(const std::string& cell, const Holdings& all
   return own;
 }
 
-uint64_t places_owed(const Holdings& all) {
-  return std::max<int64_t>(0, -due_to(all.held.begin()->second.share.cells(0), all));
+std::optional<std::string> cell_in_debt(const Holdings& all) {
+  for (const auto& [cell, holding] : all.held) {
+    if (due_to(cell, all) < 0) return cell;
+  }
+  return std::nullopt;
 }
 
 std::map<std::string, uint64_t> deal(uint64_t places, const std::map<std::string, uint64_t>& wants) {

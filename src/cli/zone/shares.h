@@ -52,8 +52,9 @@ struct NewLimits {
 // What to write to that cell: its `share`, `places` and `cap_bytes_per_s`. Nothing if they are right already.
 std::optional<Holding> next_holding(const std::string& cell, const Holdings& all, const NewLimits& limits = {});
 
-// After the limit was lowered: how many places the other cells have yet to give up. The first cell must be in `all`.
-uint64_t places_owed(const Holdings& all);
+// One that has given more than it had, as the first has once the limit is lowered. Until the others have made that up,
+// they hold more than the limit.
+std::optional<std::string> cell_in_debt(const Holdings& all);
 
 // Deals up to `places` in proportion to `wants`, and gives none more than it wants.
 std::map<std::string, uint64_t> deal(uint64_t places, const std::map<std::string, uint64_t>& wants);

@@ -166,6 +166,8 @@ void Steward<Work>::tend(const std::string& cell, Client& client) {
 
   std::unique_lock lock(mutex_);
   note(tended, work, began);
+  // Another cell may know of places that this one gave away before its store was restored.
+  if (!are_all_tried()) return;
   const std::string halt_reason = reason_to_halt_in(tended);
   const std::optional<Holding> next = next_holding(cell, holdings(), tended.limits);
   if (!next) tended.limits = {};
@@ -223,14 +225,17 @@ Holdings Steward<Work>::holdings() const {
 }
 
 template <typename Work>
+bool Steward<Work>::are_all_tried() const {
+  return std::ranges::all_of(cells_, [](const auto& entry) { return entry.second.tried_at != Time{}; });
+}
+
+template <typename Work>
 Gathered<Work> Steward<Work>::look() {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] {
-    return std::ranges::all_of(cells_, [](const auto& entry) { return entry.second.tried_at != Time{}; });
-  });
+  changed_.wait(lock, [this] { return are_all_tried(); });
   Gathered<Work> seen;
   for (const auto& [cell, tended] : cells_) {
-    if (tended.work) seen.answers[cell] = *tended.work;
+    if (tended.work && (!tended.is_gone || tended.holding.is_over)) seen.answers[cell] = *tended.work;
     if (!tended.trouble.empty()) seen.missing[cell] = tended.trouble;
   }
   return seen;
@@ -279,7 +284,7 @@ Gathered<Work> Steward<Work>::set(const NewLimits& limits) {
            limits.cap_bytes_per_s.value_or(share.cap_bytes_per_s()) == share.cap_bytes_per_s();
   };
   if (!std::ranges::all_of(all.held | std::views::values, has_taken_them) ||
-      (all.held.at(first).share.limit() > 0 && places_owed(all) > 0)) {
+      (all.held.at(first).share.limit() > 0 && cell_in_debt(all))) {
     throw Error(Exit::kFailed, "not every cell keeps to the new limits yet; repeat this command");
   }
   return seen;

@@ -26,8 +26,8 @@ class Steward {
   Steward(Zone zone, const Work& part);
   ~Steward();
 
-  // The latest reading of each cell that has had the work, even if it is silent now. It first waits until each cell
-  // has been tried.
+  // The latest reading of each cell that has the work or has ended it, even if it is silent now. It first waits until
+  // each cell has been tried.
   Gathered<Work> look();
   // The same, once the cells that answer have nothing more to pass between them.
   Gathered<Work> settle();
@@ -65,6 +65,7 @@ class Steward {
   void note(Tended& tended, Work work, Time began);
   std::string reason_to_halt_in(const Tended& tended) const;
   Holdings holdings() const;
+  bool are_all_tried() const;
   void await_round(std::unique_lock<std::mutex>& lock);
 
   Zone zone_;

@@ -26,7 +26,7 @@ struct Gathered {
   // Throws unless some cell has an answer.
   Gathered require_some() && {
     if (answers.empty() && !missing.empty()) throw Error(Exit::kUnreachable, describe(missing));
-    if (answers.empty()) throw Error(Exit::kNotFound, not_found);
+    if (answers.empty()) throw Error(Exit::kNotFound, not_found.empty() ? "no cell has a record of it" : not_found);
     return std::move(*this);
   }
 };

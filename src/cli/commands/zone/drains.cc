@@ -49,8 +49,7 @@ void follow(Context& context, const std::string& id, Steward<Drain>& steward) {
   Parts<Drain> parts;
   Time complete_at = Time::clock::now();
   context.follow([&] {
-    parts = steward.look();
-    if (parts.answers.empty()) std::move(parts).require_some();
+    parts = steward.look().require_some();
     View view = view_of(id, parts);
     const auto is_awaited = [&](const std::string& cell) { return !parts.missing.contains(cell); };
     if (parts.missing.empty() || std::ranges::any_of(cells_at_work(parts), is_awaited))
@@ -134,7 +133,9 @@ bool start_across_cells(Context& context, const v1::StartDrainRequest& request, 
     const std::string started = fmt::format("Started drain {} in {}.", id, counted(selectors.size(), "cell"));
     if (no_wait) {
       const Parts<Drain> parts = steward.settle();
-      if (!parts.answers.empty()) context.print({started + "\n", view_of(id, parts).json});
+      const bool has_limits = share.limit() > 0 || share.cap_bytes_per_s() > 0;
+      const auto more = has_limits ? " Each keeps its share of the limits unless 'baton drain watch' runs.\n" : "\n";
+      if (!parts.answers.empty()) context.print({started + more, view_of(id, parts).json});
       if (parts.missing.empty()) return;
       throw Error(Exit::kUnreachable, fmt::format("{}; run 'baton drain watch {}'", describe(parts.missing), id));
     }
