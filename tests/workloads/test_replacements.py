@@ -39,5 +39,5 @@ def test_a_node_stays_gone_for_as_long_as_the_others_can_work(monkeypatch, role,
 
     nodes = [Node(state) for state in states.split()]
     monkeypatch.setattr(replacements.store_metrics, "roles", roles)
-    asyncio.run(replacements.replace_if_needed(SimpleNamespace(with_role=lambda _: nodes), role))
+    asyncio.run(replacements.replace_if_needed(SimpleNamespace(control_plane=lambda _: nodes), role))
     assert [i for i, node in enumerate(nodes) if node.started] == replaced
