@@ -29,13 +29,22 @@ async def start(fleet):
     settings = {
         "vms": vms,
         "seed": plan.workload.seed,
-        "endpoints": [fleet.controllers_of(cell) for cell in plan.cells],
         "credentials": fleet.operator_credentials,
         "hedge_s": plan.workload.api_hedge_ms / 1000,
         "max_age_ms": plan.workload.api_max_age_ms,
         "history_path": fleet.paths.history,
     }
-    return [await Worker.start(__name__, clients=list(clients[i::count]), **settings) for i in range(count)]
+    # The calls that pile up for the cell that faults hit must not delay the others, so they have processes of their own.
+    return [
+        await Worker.start(
+            __name__,
+            clients=list(clients[i::count]),
+            endpoints=[(cell.number, fleet.controllers_of(cell)) for cell in cells],
+            **settings,
+        )
+        for cells in filter(None, (plan.cells[:1], plan.cells[1:]))
+        for i in range(count)
+    ]
 
 
 def _calls(draws, vms, popularity):
@@ -54,7 +63,7 @@ def _calls(draws, vms, popularity):
 
 
 async def _client(finishing, apis, calls, history, due, hedge_s):
-    answered = [[] for _ in apis]
+    answered = {cell: [] for cell in apis}
 
     async def call(cell, asked, due):
         api, (method, request) = apis[cell], asked
@@ -66,9 +75,11 @@ async def _client(finishing, apis, calls, history, due, hedge_s):
 
     async with asyncio.TaskGroup() as tasks:
         while not await sleep_unless(finishing, due - time.monotonic()):
-            tasks.create_task(call(*next(calls), due))
+            cell, asked = next(calls)
+            if cell in apis:
+                tasks.create_task(call(cell, asked, due))
             due += 1 / _CALLS_S
-    for cell, api in enumerate(apis):
+    for cell, api in apis.items():
         history.record(
             "api_calls",
             client="reader",
@@ -86,9 +97,8 @@ async def _main(finishing, clients, vms, seed, endpoints, credentials, history_p
     async with asyncio.TaskGroup() as tasks:
         for number in clients:
             draws = random.Random(f"{seed} api client {number}")
-            apis = [
-                Api(each, credentials, first=number, max_age_ms=max_age_ms if number % 2 else 0) for each in endpoints
-            ]
+            age_ms = max_age_ms if number % 2 else 0
+            apis = {cell: Api(each, credentials, first=number, max_age_ms=age_ms) for cell, each in endpoints}
             first_due = time.monotonic() + draws.random() / _CALLS_S
             tasks.create_task(_client(finishing, apis, _calls(draws, vms, popularity), history, first_due, hedge_s))
 
