@@ -568,6 +568,18 @@ TEST_F(RolloutTest, AfterARestoreItWaitsToBeResumed) {
   EXPECT_THAT(maintained, SizeIs(3));
 }
 
+TEST_F(Rig, ACellKeepsAnOldRolloutUntilThatIsOverInTheWholeZone) {
+  start_controller({.keep_receipts = 20s});
+  add_host("a");
+  call(&Api::start_rollout, "name: 'r' all_hosts: true zone { id: 'z' stage: STARTED }").value();
+  EXPECT_THAT(call(&Api::get_rollout, named("r"))->waiting_for(), testing::HasSubstr("share of the zone's limit"));
+  call(&Api::cancel_rollout, named("r")).value();
+  wait(60s);
+  ASSERT_TRUE(call(&Api::update_rollout, "name: 'r' zone { id: 'z' stage: OVER version: 1 }").ok());
+  wait(10s);
+  EXPECT_THAT(call(&Api::list_rollouts, "")->rollouts(), IsEmpty());
+}
+
 TEST_F(Rig, AnOldRolloutIsForgottenWithItsSteps) {
   start_controller({.keep_receipts = 20s});
   for (const char* name : {"a", "b"}) add_host(name);

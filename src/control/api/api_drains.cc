@@ -222,6 +222,7 @@ void Api::list_drains(v1::ListDrainsRequest request, Reply<v1::ListDrainsRespons
     const auto add = [&](const std::string& name) {
       const Drain& drain = *fleet.drain(name);
       if (!request.states().empty() && std::ranges::count(request.states(), drain.stored().state()) == 0) return false;
+      if (!request.zone_id().empty() && drain.stored().zone().id() != request.zone_id()) return false;
       bytes.count(*response.add_drains() = parts_.views.of(drain));
       return true;
     };
