@@ -13,6 +13,7 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from support.cluster import SMALL, eventually
+from support.zone import Zone
 
 
 class Page:
@@ -54,13 +55,13 @@ def page(eventful):
 
 
 @contextlib.contextmanager
-def page_of(cluster):
+def page_of(cluster, server="certs/controller-controller-0"):
     try:
         socket.gethostbyname("localhost")
     except socket.gaierror:
         pytest.skip("Selenium reaches its driver at localhost, which /etc/hosts lacks")
     options = webdriver.ChromeOptions()
-    pin = key_pin(cluster.dir / "certs/controller-controller-0")
+    pin = key_pin(cluster.dir / server)
     for flag in ("headless", "no-sandbox", "no-proxy-server", f"ignore-certificate-errors-spki-list={pin}"):
         options.add_argument(f"--{flag}")
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as browser:
@@ -213,3 +214,18 @@ def test_a_rollout_shows_its_hosts_by_rack_and_what_is_blocked(start_cluster):
         assert "0 of 3" in text and text.count("the only room is beside its own group") == 3
         assert all(width > 0 for width in page.each(".racks i.hatched", "offsetWidth") or [0])
         page.screenshot("rollout")
+
+
+def test_a_zones_page_has_every_cell_and_names_one_that_does_not_answer():
+    with Zone("--cells", 2) as zone, page_of(zone, "front/certs/controller-front") as page:
+        zone.run("vm", "create", "web", "--on", "host-1", *SMALL)
+        zone.run("rollout", "start", "kernel", "--all")
+        assert "2 of 2" in page.open(zone.run("web").stdout.strip(), "kernel")
+        page.screenshot("zone")
+        page.click('a[href="#cell=cell-1&rollout=kernel"]')
+        assert "Cell cell-1" in page.wait_for("Hosts by rack")
+        page.click("header a")
+        with zone.without(1):
+            assert "1 of 2" in page.wait_for("A cell does not answer")
+            page.screenshot("zone-without-a-cell")
+        page.wait_for("2 of 2")

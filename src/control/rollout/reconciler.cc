@@ -438,6 +438,8 @@ void RolloutReconciler::finish_if_done(const Rollout& rollout) {
 void RolloutReconciler::erase_if_old(const Rollout& rollout) {
   const Duration age = context_.clock.since(rollout.record.finished().cluster_ms());
   if (rollout.hosts_out() > 0 || age < context_.options.keep_receipts) return;
+  // It says which places the cell has given to the others, and that its hosts are done.
+  if (rollout.stored().zone().stage() == v1::ZoneShare::STARTED) return;
   const auto keeps_cordon = [&](const std::string& host) {
     return context_.fleet.cordon(rollout.step(host).record.drain()) != nullptr;
   };
