@@ -61,6 +61,7 @@ TEST_F(RolloutLimitsTest, TheAnswerCountsAHostThatWasBegunWhileItsControllerLagg
   Node& lagging = other_than(planner());
   const auto request = parse<v1::UpdateRolloutRequest>(named("r") + "max_hosts: 1" + etag_of_cluster());
   lagging.store->set_lag(900ms);
+  wait(1s);
   uint32_t held = 0;
   lagging.controller.api().update_rollout(caller, request,
                                           [&](const auto& answer) { held = answer.value().places_taken(); });
