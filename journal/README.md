@@ -15,7 +15,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [retiring-old-programs](retiring-old-programs.md): how programs from before 0.3.0 are told and refused, and which known issues went with them
 - [what-a-guest-needs-of-its-network](what-a-guest-needs-of-its-network.md): MTUs and offloads as levels that placement compares, and taps that stay on their bridge
 - [refusals-that-name-their-cause](refusals-that-name-their-cause.md): agents that were turned away in silence, and lists and labels as people save them
-- [which-storage](which-storage.md): an id for each storage, and when a host may change it
+- [which-storage](which-storage.md): an id for each storage, when a host may change it, and a mark that an old copy lacks
 - [trusting-a-mount](trusting-a-mount.md): which mounts are refused, which are made safe, and a dead host's locks
 - [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, one timing for each host, 27 requests a move, and one call at a time
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
@@ -72,7 +72,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [bounds-and-revocation](bounds-and-revocation.md): one walk over the schema, an account for each caller, and closing gRPC's sockets
 - [claims](claims.md): numbered files on shared storage, against a lock and against waiting for hosts
 - [storage-folder](storage-folder.md): who calls a mount that may hang, what a claim costs, and how two hosts check their mounts
-- [old-claims](old-claims.md): what deleting them would take
+- [old-claims](old-claims.md): a floor behind which they are deleted, and a seal that keeps 0.3.0 away from them
 - [backends](backends.md): typed settings against opaque ones, the test hook, and the journal
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
 - [against-virsh](against-virsh.md): real guests against their targets and `virsh migrate`, and where a blackout goes

@@ -48,3 +48,31 @@ That leaves a copy that is first mounted while every host of the original is dow
 
 An independent test found that an empty host stayed in the wrong pool after its mount was repaired: it makes no call, and no VM is sent to it. Once a controller has seen
 two storages, it asks each empty host to look again every 10 s. A cluster with one storage pays nothing.
+
+## A mark that an old copy lacks
+
+The two cases that were left have one cause: the check compared hosts with each other, and nothing remembered the storage itself. Now the controllers' records hold a number for each
+storage that only rises, a file beside the disks has it as its size, and no guest boots from a folder whose file is shorter. None of the options was measured.
+
+| Option | Verdict |
+| --- | --- |
+| The agent remembers its mount's device and inode, and starts again if they change | No. It sees neither a server that goes back to a snapshot, nor a boot with the wrong mount |
+| The record holds the number of the VM's last claim | No. A guest can run for a year under one claim |
+| Each host raises a mark of its own, in its host's record | No. 10,000 hosts would write the store 5,000 times a second |
+| The mark is a time, so that nothing need be recorded | No. A host whose storage hung before it was fenced would make the original look old |
+| One agent of each storage raises it | No. An agent opens the folder by its name. With a fresh copy mounted under it, it would raise the copy's mark while its guests wrote to the original |
+| **One guest's process of each storage raises it, in the folder from which it opened its disks** | Chosen. The mark goes where the writes go. It costs a storage five requests and the store one write every 2 s, and nothing where no real guest runs |
+
+A storage that is copied while its guests are stopped has the recorded mark, so a move needs no new step. A restore needs `baton storage accept`, which only lengthens the file.
+It takes the number from the refusal, so it does not hold while a guest still writes to the original. The mark is in `images`, since that may be a mount of its own, and the disks are what it speaks for.
+
+The check by a witness stays. It also covers simulated VMs' claims, and a copy that is made while the mark stands still.
+
+## What no mark can tell
+
+Take two histories. In both, a copy is made after the last write to the controllers' store, and then every host loses power and comes back with that copy. In the first, a guest synced a write to the original
+in between; in the second it did not, and the copy is a faithful move. The copy and the store are the same in both, and so are the hosts' disks, since a guest's write goes from QEMU to the storage and nowhere else.
+So any rule answers both alike: it loses the write, or refuses every boot after a power cut, since the original looks the same too.
+
+Only a write elsewhere before each of a guest's syncs is confirmed would tell them apart. That would put the controllers in the path of guests' disks, which must go on without them.
+Inode numbers and change times would catch `cp`, but no snapshot. `test_nor_from_a_copy_that_was_made_after_the_controllers_last_recorded_the_mark` is expected to fail.

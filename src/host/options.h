@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "baton/cluster.pb.h"
+#include "storage/series.h"
 #include "transport/tuning.h"
 
 namespace baton::host {
@@ -22,6 +23,7 @@ struct Options {
   transport::Tuning tuning;
   // For the whole host, and only while it has no attempt under way. 0 writes no checkpoints.
   Rate checkpoint_rate = Rate::of(4_MiB, 1s);
+  uint64_t claims_per_deletion = storage::kClaimsPerDeletion;
 };
 
 }  // namespace baton::host

@@ -28,8 +28,8 @@ void StorageProber::probe(const cluster::StorageProbe& question, const v1::VmSpe
   auto on_result = [this, question, images = images_of(spec.qemu())](const storage::Result& result) {
     go_on(question, result.error, images);
   };
-  registry_.storage().read_newest(storage::claims_folder(VmName{question.vm()}), 0,
-                                  lifetime_.guard(std::move(on_result)));
+  registry_.storage().read_newest_claim(storage::claims_folder(VmName{question.vm()}), 0,
+                                        lifetime_.guard(std::move(on_result)));
 }
 
 void StorageProber::look_for_run(const cluster::StorageProbe& question) {
@@ -55,8 +55,10 @@ void StorageProber::go_on(const cluster::StorageProbe& question, const std::stri
     // A process that hangs, or is of 0.3.0, does not answer. So the question is answered without it in the end.
     const auto awaited = inspecting_.extract(question.vm());
     const int times = awaited && awaited.mapped().first.id() == question.id() ? awaited.mapped().second + 1 : 1;
+    vm::Command inspect;
+    inspect.mutable_inspect();
     if (!error.empty() || !question.has_blocker() || times == kMostTimesAsked ||
-        !inspect_process_(VmName{question.vm()}))
+        !ask_process_(VmName{question.vm()}, std::move(inspect)))
       return answer(question, error);
     if (inspecting_.size() == kMostInspections) inspecting_.erase(inspecting_.begin());
     inspecting_[question.vm()] = {question, times};
@@ -85,6 +87,19 @@ void StorageProber::on_inspected(const VmName& vm, const vm::Event& event) {
     blocker.set_advice(event.remedy());
   }
   answer(awaited.mapped().first, "");
+}
+
+void StorageProber::raise_mark(const cluster::StorageProbe& question) {
+  vm::Command command;
+  command.set_raise_mark(question.mark());
+  if (!ask_process_(VmName{question.vm()}, std::move(command))) return answer(question, "the VM does not run here");
+  raising_ = question;
+}
+
+void StorageProber::on_mark_raised(const VmName& vm, uint64_t mark) {
+  if (!vm.is(raising_.vm())) return;
+  raising_.set_mark(mark);
+  answer(std::exchange(raising_, {}), mark == 0 ? "the VM's process could not raise the mark" : "");
 }
 
 void StorageProber::answer(const cluster::StorageProbe& question, const std::string& error) {

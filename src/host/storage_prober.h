@@ -9,11 +9,11 @@ namespace baton::host {
 
 class StorageProber {
  public:
-  // Asks the VM's process, whose answer goes to on_inspected(). Returns false if there is none to ask.
-  using Inspect = std::function<bool(const VmName&)>;
+  // Asks the VM's process, whose answer goes to on_inspected() or on_mark_raised(). False if there is none to ask.
+  using Ask = std::function<bool(const VmName&, vm::Command)>;
 
-  StorageProber(storage::Registry& registry, std::function<void(cluster::HostMessage)> send, Inspect inspect_process)
-      : registry_(registry), send_(std::move(send)), inspect_process_(std::move(inspect_process)) {}
+  StorageProber(storage::Registry& registry, std::function<void(cluster::HostMessage)> send, Ask ask_process)
+      : registry_(registry), send_(std::move(send)), ask_process_(std::move(ask_process)) {}
 
   // The answer rests on a read that began after the question came. It may not come, so the controller asks again.
   // `spec` is empty unless this host has the VM.
@@ -21,6 +21,9 @@ class StorageProber {
   // Whether this host sees another's registration, which shows that the two have one storage.
   void look_for_run(const cluster::StorageProbe& question);
   void on_inspected(const VmName& vm, const vm::Event& event);
+  // See storage/storage_mark.h.
+  void raise_mark(const cluster::StorageProbe& question);
+  void on_mark_raised(const VmName& vm, uint64_t mark);
 
  private:
   void go_on(const cluster::StorageProbe& question, const std::string& error, std::vector<std::string> images);
@@ -28,11 +31,13 @@ class StorageProber {
 
   storage::Registry& registry_;
   std::function<void(cluster::HostMessage)> send_;
-  Inspect inspect_process_;
+  Ask ask_process_;
   // The VMs whose folders are being read, and the files of runs. Reads of a mount that hangs must not pile up.
   std::set<std::string> reading_;
   // By VM: the question that awaits its process, and how often it has come.
   std::map<std::string, std::pair<cluster::StorageProbe, int>> inspecting_;
+  // The latest such question. A controller asks one guest of a storage at a time.
+  cluster::StorageProbe raising_;
   Lifetime lifetime_;
 };
 

@@ -31,7 +31,8 @@ baton_library(baton_qemu_pages
 baton_library(baton_qemu
   SOURCES cache_mode.cc device_port.cc dirty_estimate.cc name_check.cc power_off_note.cc receiver.cc
           sender.cc vm_loop.cc whole_vm.cc
-          claims/claim_watch.cc comparison/incoming_socket.cc comparison/memory_digest.cc
+          claims/claim_watch.cc claims/mark_raiser.cc
+          comparison/incoming_socket.cc comparison/memory_digest.cc
           disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/formats.cc disk/sync_relay.cc
           machine/command_line.cc machine/console.cc machine/disks.cc machine/halt_watch.cc
           machine/heard_errors.cc machine/image_users.cc

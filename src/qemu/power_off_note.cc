@@ -25,8 +25,7 @@ bool stands_for(const claims::Holder& holder, const vm::Standing& standing) {
 void write_note(const hypervisor::VmArguments& arguments, const vm::Standing& standing) {
   const storage::Folder folder(arguments.image_dir.parent_path());
   folder.require(ClusterId{standing.identity().cluster_id()});
-  const std::string claims = storage::claims_folder(arguments.vm);
-  const std::optional<std::string> text = folder.read(storage::numbered(claims, folder.newest(claims, 0)));
+  const std::optional<std::string> text = folder.series(storage::claims_folder(arguments.vm)).newest_claim(0).content;
   claims::Claim claim;
   if (!text || !storage::from_text(*text, claim)) return;
   claims::End end;

@@ -48,6 +48,7 @@ void VmLoop::serve() {
     if (machine_) machine_->on_wake(poller_);
     if (sender_) sender_->on_wake();
     if (inspection_) answer_inspection();
+    if (mark_) tell_mark();
     if (devices_) devices_->on_wake(poller_, handover_);
     if (!serve_agent()) return;
     if (auto loading = receiver_ ? receiver_->on_wake() : std::nullopt) {
@@ -75,6 +76,7 @@ void VmLoop::sleep() {
   if (sender_) sender_->watch(poller_);
   if (sender_) claim_watch_.watch(poller_);
   if (inspection_) inspection_->watch(poller_);
+  if (mark_) mark_->watch(poller_);
   if (receiver_) receiver_->watch(poller_);
   if (devices_) devices_->watch(poller_, handover_);
   if (devices_) device_port_->watch(poller_);
@@ -103,6 +105,7 @@ bool VmLoop::serve_agent() {
     if (command.has_die()) std::raise(SIGKILL);
     if (command.has_ping()) claim_watch_.rest(now());
     if (command.has_inspect() && sender_ && !inspection_) inspection_.emplace(machine_->images());
+    if (command.has_raise_mark() && sender_ && mark_) mark_->begin(command.raise_mark());
     // The answer waits for QEMU's; see starting().
     if (command.has_ping() && receiver_) machine_->monitor().post({.name = "query-status"});
     if (command.has_stand_down() && sender_) machine_->stop_insisting();
@@ -151,6 +154,14 @@ void VmLoop::answer_inspection() {
   vm::Event event;
   event.set_inspected(result->remedy.empty() ? "" : result->trouble);
   event.set_remedy(result->remedy);
+  agent_.tell(event);
+}
+
+void VmLoop::tell_mark() {
+  const std::optional<uint64_t> mark = mark_->take_result();
+  if (!mark) return;
+  vm::Event event;
+  event.set_mark_raised(*mark);
   agent_.tell(event);
 }
 
@@ -216,6 +227,7 @@ void VmLoop::make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised
     device_port_ = std::make_unique<DevicePort>();
   }
   machine_ = std::make_unique<Machine>(arguments_, spec, epoch, device_port_ ? device_port_->far_end() : -1, incoming);
+  if (!spec.qemu().disks().empty()) mark_.emplace(arguments_.image_dir);
   if (device_port_) devices_ = make_devices_(spec, epoch);
 }
 

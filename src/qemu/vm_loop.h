@@ -6,6 +6,7 @@
 #include "hypervisor/handover/handover.h"
 #include "hypervisor/ipc/agent_link.h"
 #include "qemu/claims/claim_watch.h"
+#include "qemu/claims/mark_raiser.h"
 #include "qemu/device_port.h"
 #include "qemu/receiver.h"
 #include "qemu/sender.h"
@@ -39,6 +40,7 @@ class VmLoop final : private handover::Backend {
   void follow_claim();
   void ping_qemu(const vm::Command& ping);
   void answer_inspection();
+  void tell_mark();
   void make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised, bool incoming);
   void make_senders();
   const hypervisor::SharedLayout& shared() { return devices_ ? devices_->shared() : *own_window_; }
@@ -64,6 +66,7 @@ class VmLoop final : private handover::Backend {
   std::unique_ptr<WholeReceiver> whole_receiver_;
   std::unique_ptr<WholeSender> whole_sender_;
   std::optional<NameCheck> inspection_;
+  std::optional<MarkRaiser> mark_;
   handover::Handover handover_{*this};
   ClaimWatch claim_watch_{arguments_.image_dir.parent_path(), arguments_.vm};
   bool in_pause_ = false;

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "baton/claims.pb.h"
 #include "baton/record.pb.h"
+#include "storage/series.h"
 
 namespace baton::storage {
 
@@ -45,6 +46,10 @@ inline std::string to_text(const google::protobuf::Message& message) {
   return text;
 }
 
+inline std::string to_text(const claims::Claim& claim) {
+  return (claim.sealed() ? std::string{kSeal} : "") + to_text(static_cast<const google::protobuf::Message&>(claim));
+}
+
 inline bool is_whole(const claims::Claim& claim) {
   return !claim.holders().empty() && std::ranges::all_of(claim.holders(), is_valid_name, &claims::Holder::host);
 }
@@ -66,7 +71,12 @@ template <typename Message>
 bool from_text(const std::string& text, Message& message) {
   google::protobuf::TextFormat::Parser parser;
   parser.AllowUnknownField(true);
-  return parser.ParseFromString(text, &message) && is_whole(message);
+  bool is_sealed = false;
+  if constexpr (std::same_as<Message, claims::Claim>) is_sealed = text.starts_with(kSeal);
+  if (!parser.ParseFromString(text.substr(is_sealed ? 1 : 0), &message)) return false;
+  // A search goes by that byte.
+  if constexpr (std::same_as<Message, claims::Claim>) message.set_sealed(is_sealed);
+  return is_whole(message);
 }
 
 }  // namespace baton::storage

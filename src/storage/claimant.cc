@@ -2,6 +2,7 @@
 #include "storage/claimant.h"
 
 #include "storage/claim_files.h"
+#include "storage/storage_mark.h"
 
 namespace baton::storage {
 namespace {
@@ -92,6 +93,11 @@ void Claimant::on_journal(const cluster::VmRecord& record, uint64_t length) {
   journal_to_check_ = {{vm_, record}, length};
 }
 
+void Claimant::on_disks(std::vector<std::string> images) {
+  disks_to_check_ = std::move(images);
+  is_mark_to_check_ = !disks_to_check_.empty();
+}
+
 void Claimant::record_end(const claims::End& end) {
   if (announced_) {
     ends_to_write_.push_back({*process_, end});
@@ -108,7 +114,7 @@ void Claimant::record_end(const claims::End& end) {
 void Claimant::forget_process() {
   process_.reset();
   journal_to_check_.reset();
-  disks_to_check_.clear();
+  on_disks({});
   if (!unconfirmed_) discard_draft();
   announced_ = false;
   announced_at_ = kNever;
@@ -250,6 +256,7 @@ const Holder* Claimant::last_to_run() const {
 // 0 if the inquiry has found its claim, or there is none left to read.
 uint64_t Claimant::number_to_read_back() const {
   const auto& holders = inquired_claim().holders();
+  if (earlier_ && earlier_->may_be_deleted) return earlier_->number - 1;
   if (sought_vm_id_ == 0 || holders.empty()) return 0;
   if (holders.at(0).vm_id() == sought_vm_id_) {
     const bool is_read = !with_unread_end() && !with_unread_stop();
@@ -287,7 +294,7 @@ bool Claimant::is_met() const {
     return current_ && number_to_read_back() == 0 && !with_unread_end() && !with_unread_stop();
   if (!process_ || need_ == Need::kNothing) return true;
   if (need_ == Need::kReceive) return announced_;
-  if (awaits_shared_claim()) return holds();
+  if (awaits_shared_claim()) return holds() && !lacks_floor();
   return need_ == Need::kShare ? shares_with(successor_) : may_start() || stale_;
 }
 
@@ -344,6 +351,7 @@ Time Claimant::work(Time now) {
     announced_ = true;
     announced_at_ = now;
   }
+  delete_old_claims();
   const bool idle = is_met() && !has_calls_left();
   // Until the agent has a run, it waits for a controller and not for the storage.
   if (!registry_.has_begun() || (idle && registered() && !awaits_registry())) {
@@ -378,10 +386,12 @@ void Claimant::take_step() {
   if (!ends_to_write_.empty()) return write_end();
   if (need_ == Need::kReceive && exited_.empty()) return write_draft();
   if (!current_) return read_newest();
+  if (lacks_floor() && need_ != Need::kInquire) return raise(kFloorName, number_, floor_);
   if (awaits_shared_claim()) {
     current_ = false;
     return on_obstacle(unseen_claim_obstacle(registry_.host()));
   }
+  if (need_ == Need::kStart && is_mark_to_check_ && registry_.terms().mark() != 0) return check_mark();
   if (need_ == Need::kStart && holds_alone() && !disks_to_check_.empty()) return check_disk();
   need_ == Need::kInquire ? inquire() : try_to_claim();
 }
@@ -395,7 +405,7 @@ void Claimant::inquire() {
 void Claimant::read_newest() {
   const bool is_told = awaits_shared_claim() && expected_number_ > number_ && !doubts_expected_;
   const uint64_t known = is_told ? expected_number_ : need_ == Need::kShare && may_have_gone_ ? 0 : number_;
-  make(std::bind_front(&Storage::read_newest, &registry_.storage(), claims_folder(vm_), known),
+  make(std::bind_front(&Storage::read_newest_claim, &registry_.storage(), claims_folder(vm_), known),
        then([this, asked = question_, is_told](const Result& result) {
          if (asked != question_) return;
          // A search of its own tells a storage that fails from one that lacks the claim.
@@ -417,13 +427,14 @@ void Claimant::on_newest(const Result& result) {
   current_ = read_afresh_ = true;
 }
 
-// One that is missing or damaged ends the search, which has then found nothing.
+// One that is damaged, or is missing though it cannot have been deleted, ends the search, which has found nothing.
 void Claimant::read_earlier(uint64_t number) {
   const auto on_claim = [this, asked = question_, number](const Result& result) {
     if (asked != question_) return;
     if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
     slow_at_ = kNever;
-    earlier_ = {.number = number, .claim = {}};
+    const bool may_be_deleted = result.status == Status::kAbsent && number > registry_.claims_per_deletion();
+    earlier_ = {.number = number, .claim = {}, .may_be_deleted = may_be_deleted};
     if (!from_text(result.content, earlier_->claim)) earlier_->claim.Clear();
   };
   registry_.storage().read(numbered(claims_folder(vm_), number), then(on_claim));
@@ -483,8 +494,37 @@ claims::Claim Claimant::claim_to_write() const {
     Holder& destination = *claim.add_holders() = successor_;
     // No agent adopts a process that has yet to run, so it has had no other.
     destination.set_first_token(destination.token());
+    claim.set_sealed(should_seal());
   }
   return claim;
+}
+
+// An adopted process may be of 0.3.0, and reads claims for itself to notice a false fence.
+bool Claimant::should_seal() const {
+  return registry_.terms().may_seal_claims() && floor_ == 0 && !newest_.sealed() &&
+         number_ >= registry_.claims_per_deletion() && process_->first_token() == process_->token();
+}
+
+// They are of another VM that had the name, and `vm recover` may need the last of them.
+bool Claimant::must_keep_earlier_claims() const {
+  return number_ > registry_.claims_per_deletion() && kept_ < next_number() && !newest_.holders().empty() &&
+         newest_.holders(0).vm_id() != process_->vm_id();
+}
+
+void Claimant::raise(const char* name, uint64_t size, uint64_t& known) {
+  registry_.storage().extend(claims_folder(vm_) + '/' + name, size, then([this, &known](const Result& result) {
+                               if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
+                               known = result.number;
+                             }));
+}
+
+// An inquiry reads back no further than to a process that has run, as this one has. If the call fails, a later claim
+// shows the floor where it was.
+void Claimant::delete_old_claims() {
+  if (need_ != Need::kRun || !holds_alone() || floor_ == 0 || number_ < floor_ + registry_.claims_per_deletion())
+    return;
+  floor_ = number_;
+  registry_.storage().delete_claims_before(claims_folder(vm_), number_);
 }
 
 bool Claimant::has_draft_of(const claims::Claim& claim) const {
@@ -524,6 +564,16 @@ void Claimant::on_draft(const Result& result, uint64_t known) {
 void Claimant::discard_draft() {
   const std::shared_ptr<Draft> draft = std::exchange(draft_, nullptr);
   if (draft && draft->is_written) registry_.storage().discard(draft->path);
+}
+
+void Claimant::check_mark() {
+  const auto on_answer = [this, asked = question_, recorded = registry_.terms().mark()](const Result& result) {
+    if (asked != question_) return;
+    if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
+    is_mark_to_check_ = result.number < recorded;
+    if (is_mark_to_check_) on_obstacle(storage_obstacle(describe_old_copy(result.number, recorded)));
+  };
+  registry_.storage().look_for(kMarkFile, then(on_answer));
 }
 
 // An NFS server keeps a dead host's locks until its lease ends, and until then no host's QEMU could open the disk.
@@ -588,6 +638,7 @@ void Claimant::try_to_claim() {
   if (const Holder* holder = unproven(named)) return prove_ended(*holder);
   if (resumes() && !may_resume()) return;
   if (journal_to_check_) return check_journal();
+  if (must_keep_earlier_claims()) return raise(kKeptName, next_number(), kept_);
   // A source whose storage fails should not be left with a claim that may yet appear.
   if (need_ == Need::kShare && !has_draft_of(claim_to_write())) return write_draft();
 
@@ -613,21 +664,24 @@ void Claimant::prove_ended(const Holder& holder) {
 }
 
 void Claimant::write_claim() {
-  const std::string path = numbered(claims_folder(vm_), number_ + 1);
+  const uint64_t number = next_number();
+  const std::string path = numbered(claims_folder(vm_), number);
   const bool is_drafted = has_draft_of(*unconfirmed_);
   const bool in_pause = need_ == Need::kTakeOver;
-  auto on_written = then([this, takes_draft_away = is_drafted && !in_pause](const Result& result) {
+  auto on_written = then([this, number, takes_draft_away = is_drafted && !in_pause](const Result& result) {
     takes_draft_away&& result.status != Status::kFailed ? draft_.reset() : discard_draft();
     if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
-    current_ = result.status == Status::kOk;
+    floor_ = result.number;
+    // A number below the floor may have been free only because its claim had been deleted.
+    current_ = result.status == Status::kOk && number >= floor_;
     // The winner is not known until it has been read.
     newest_ = current_ ? std::move(*unconfirmed_) : claims::Claim{};
-    ++number_;
+    number_ = number;
     unconfirmed_.reset();
     ended_.clear();
     if (current_) announced_ = adopted_ = false;
   });
-  if (!is_drafted) return registry_.storage().create(path, to_text(*unconfirmed_), std::move(on_written));
+  if (!is_drafted) return registry_.storage().create_claim(path, to_text(*unconfirmed_), std::move(on_written));
   make(std::bind_front(&Storage::publish, &registry_.storage(), draft_->path, path, in_pause), std::move(on_written));
 }
 

@@ -3,7 +3,7 @@
 // Claims are numbered files, and the storage creates each number once. A claim may leave out a process that the last
 // one named only if there is proof that it has ended, or if the claim is by the copy that runs and was named too. So
 // the rule rests on no record, no clock and no lock, and a stale read can only delay it. tests/spin/claims.pml checks
-// it.
+// it. series.h says how that still holds once old claims are deleted.
 //
 //   start     [source]
 //   share     [source, destination]   before the pause, in which the grant decides between them
@@ -52,8 +52,9 @@ class Claimant {
   void on_process(claims::Holder process);
   // That process is to start from the record's journal, which holds so many inputs. See journal_mark.h.
   void on_journal(const cluster::VmRecord& record, uint64_t length);
-  // That process is to write these images, so kStart is not met while an earlier one's lock is on any of them.
-  void on_disks(std::vector<std::string> images) { disks_to_check_ = std::move(images); }
+  // That process is to write these images, so kStart is not met while an earlier one's lock is on any of them,
+  // or the storage's mark shows it to be an old copy.
+  void on_disks(std::vector<std::string> images);
   // The process will never run the VM again, though it may have yet to exit.
   void record_end(const claims::End& end);
   // A destination that this host's claim may name will never get its grant. That is its end, whatever its host says.
@@ -152,6 +153,7 @@ class Claimant {
   struct EarlierClaim {
     uint64_t number = 0;
     claims::Claim claim;
+    bool may_be_deleted = false;
   };
 
   bool is_met() const;
@@ -187,7 +189,14 @@ class Claimant {
   void write_draft();
   void on_draft(const Result& result, uint64_t known);
   void discard_draft();
+  void check_mark();
   void check_disk();
+  uint64_t next_number() const { return number_after(number_, newest_.sealed()); }
+  bool should_seal() const;
+  bool lacks_floor() const { return current_ && newest_.sealed() && floor_ < number_; }
+  bool must_keep_earlier_claims() const;
+  void raise(const char* name, uint64_t size, uint64_t& known);
+  void delete_old_claims();
   void try_to_claim();
   const claims::Holder* unproven(bool named) const;
   bool may_resume();
@@ -211,6 +220,7 @@ class Claimant {
   bool stale_ = false;
   std::optional<Journal> journal_to_check_;
   std::vector<std::string> disks_to_check_;
+  bool is_mark_to_check_ = false;
   bool is_new_here_ = false;
   bool is_real_guest_ = false;
   bool checking_ = false;
@@ -228,6 +238,9 @@ class Claimant {
 
   uint64_t number_ = 0;
   claims::Claim newest_;
+  // The sizes of the two files of series.h, as they were last seen. The floor is seen after each claim of this host's.
+  uint64_t floor_ = 0;
+  uint64_t kept_ = 0;
   uint64_t expected_number_ = 0;
   // The last search from that number has failed.
   bool doubts_expected_ = false;

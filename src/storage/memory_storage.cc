@@ -2,8 +2,40 @@
 #include "storage/memory_storage.h"
 
 namespace baton::storage {
+namespace {
 
 using Status = Result::Status;
+
+std::string folder_of(const std::string& path) {
+  return path.substr(0, path.rfind('/'));
+}
+
+Result answer_to_search(const std::string& folder, const Series::Newest& found) {
+  if (found.number == 0) return {.status = Status::kAbsent};
+  if (!found.content) return {.error = folder + '/' + std::to_string(found.number) + " has gone"};
+  return {.status = Status::kOk, .number = found.number, .content = *found.content};
+}
+
+Result add_claim(MemoryStorage::Files& files, const std::string& path, const std::string& content) {
+  const bool is_new = files.try_emplace(path, content).second;
+  return {.status = is_new ? Status::kOk : Status::kExists, .number = MemorySeries(files, folder_of(path)).floor()};
+}
+
+}  // namespace
+
+std::optional<std::string> MemorySeries::read(uint64_t number) const {
+  const auto file = files_.find(prefix_ + std::to_string(number));
+  return file == files_.end() ? std::nullopt : std::optional{file->second};
+}
+
+uint64_t MemorySeries::size_of(const char* name) const {
+  const auto file = files_.find(prefix_ + name);
+  return file == files_.end() ? 0 : file->second.size();
+}
+
+void MemorySeries::raise_floor(uint64_t number) const {
+  files_[prefix_ + kFloorName].resize(std::max(number, floor()));
+}
 
 void MemoryStorage::create(std::string path, std::string content, Done done) {
   auto operation = [&files = files_, path = std::move(path), content = std::move(content)] {
@@ -31,23 +63,47 @@ void MemoryStorage::read(std::string path, Done done) {
   schedule(kRequestsToRead, std::move(operation), std::move(done));
 }
 
+void MemoryStorage::look_for(std::string path, Done done) {
+  read(std::move(path), [done = std::move(done)](Result result) {
+    result.number = result.content.size();
+    done(std::move(result));
+  });
+}
+
 void MemoryStorage::read_newest(std::string folder, uint64_t known, Done done) {
-  auto operation = [&files = files_, prefix = std::move(folder) + '/', known] {
-    uint64_t number = known;
-    while (files.contains(prefix + std::to_string(number + 1))) ++number;
-    if (number == 0) return Result{.status = Status::kAbsent};
-    const auto file = files.find(prefix + std::to_string(number));
-    if (file == files.end()) return Result{.error = prefix + std::to_string(number) + " has gone"};
-    return Result{.status = Status::kOk, .number = number, .content = file->second};
+  auto operation = [&files = files_, folder = std::move(folder), known] {
+    return answer_to_search(folder, MemorySeries(files, folder).newest(known));
   };
   schedule(5, std::move(operation), std::move(done));
+}
+
+void MemoryStorage::read_newest_claim(std::string folder, uint64_t known, Done done) {
+  auto operation = [&files = files_, folder = std::move(folder), known] {
+    return answer_to_search(folder, MemorySeries(files, folder).newest_claim(known));
+  };
+  schedule(6, std::move(operation), std::move(done));
+}
+
+void MemoryStorage::create_claim(std::string path, std::string content, Done done) {
+  auto operation = [&files = files_, path = std::move(path), content = std::move(content)] {
+    return add_claim(files, path, content);
+  };
+  schedule(11, std::move(operation), std::move(done));
+}
+
+void MemoryStorage::delete_claims_before(std::string folder, uint64_t number) {
+  auto operation = [&files = files_, folder = std::move(folder), number] {
+    MemorySeries(files, folder).delete_claims_before(number);
+    return Result{.status = Status::kOk};
+  };
+  schedule(2 * kClaimsPerDeletion, std::move(operation), [](const Result&) {});
 }
 
 void MemoryStorage::write_draft(std::string draft, std::string content, uint64_t known, Done done) {
   auto operation = [&files = files_, draft = std::move(draft), content = std::move(content), known] {
     Result result{.status = Status::kOk};
     if (known != 0) {
-      const auto file = files.find(draft.substr(0, draft.rfind('/') + 1) + std::to_string(known));
+      const auto file = files.find(folder_of(draft) + '/' + std::to_string(known));
       if (file == files.end()) return Result{.status = Status::kAbsent};
       result.content = file->second;
     }
@@ -61,11 +117,11 @@ void MemoryStorage::publish(std::string draft, std::string path, bool in_pause, 
   auto operation = [&files = files_, draft = std::move(draft), path = std::move(path), in_pause] {
     const auto file = files.find(draft);
     if (file == files.end()) return Result{.error = draft + " has gone"};
-    const bool is_new = files.try_emplace(path, file->second).second;
+    const Result result = add_claim(files, path, file->second);
     if (!in_pause) files.erase(draft);
-    return Result{.status = is_new ? Status::kOk : Status::kExists};
+    return result;
   };
-  schedule(in_pause ? 4 : 5, std::move(operation), std::move(done));
+  schedule(in_pause ? 5 : 6, std::move(operation), std::move(done));
 }
 
 void MemoryStorage::discard(std::string draft) {

@@ -3,6 +3,7 @@
 
 #include <unordered_map>
 
+#include "storage/series.h"
 #include "storage/storage.h"
 
 namespace baton::storage {
@@ -17,7 +18,11 @@ class MemoryStorage : public Storage {
   void create(std::string path, std::string content, Done done) override;
   void extend(std::string path, uint64_t size, Done done) override;
   void read(std::string path, Done done) override;
+  void look_for(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
+  void read_newest_claim(std::string folder, uint64_t known, Done done) override;
+  void create_claim(std::string path, std::string content, Done done) override;
+  void delete_claims_before(std::string folder, uint64_t number) override;
   void write_draft(std::string draft, std::string content, uint64_t known, Done done) override;
   void publish(std::string draft, std::string path, bool in_pause, Done done) override;
   void discard(std::string draft) override;
@@ -42,6 +47,21 @@ class MemoryStorage : public Storage {
 
  private:
   Files& files_;
+};
+
+class MemorySeries final : public Series {
+ public:
+  MemorySeries(MemoryStorage::Files& files, const std::string& folder) : files_(files), prefix_(folder + '/') {}
+
+ private:
+  bool exists(uint64_t number) const override { return files_.contains(prefix_ + std::to_string(number)); }
+  std::optional<std::string> read(uint64_t number) const override;
+  uint64_t size_of(const char* name) const override;
+  void raise_floor(uint64_t number) const override;
+  void remove(uint64_t number) const override { files_.erase(prefix_ + std::to_string(number)); }
+
+  MemoryStorage::Files& files_;
+  const std::string prefix_;
 };
 
 }  // namespace baton::storage

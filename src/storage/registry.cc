@@ -41,11 +41,12 @@ cluster::ClaimObstacle storage_obstacle(std::string_view error) {
   return obstacle;
 }
 
-Registry::Registry(Storage& storage, Listener& listener, HostName host, uint64_t seed)
+Registry::Registry(Storage& storage, Listener& listener, HostName host, uint64_t seed, uint64_t claims_per_deletion)
     : storage_(storage),
       listener_(listener),
       host_(std::move(host)),
       last_token_(seed),
+      claims_per_deletion_(claims_per_deletion),
       mount_(storage, seed, [&listener] { listener.on_registry_news(); }),
       pause_timer_(storage, host_, [&listener](const VmName& vm) { listener.on_claim_news(vm); }) {}
 

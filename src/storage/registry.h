@@ -16,6 +16,7 @@
 #include "storage/former_name.h"
 #include "storage/mount.h"
 #include "storage/pause_timer.h"
+#include "storage/series.h"
 
 namespace baton::storage {
 
@@ -38,7 +39,8 @@ class Registry {
   using Verdict = std::function<void(std::optional<cluster::ClaimObstacle>)>;
 
   // `seed` must differ for each run.
-  Registry(Storage& storage, Listener& listener, HostName host, uint64_t seed);
+  Registry(Storage& storage, Listener& listener, HostName host, uint64_t seed,
+           uint64_t claims_per_deletion = kClaimsPerDeletion);
 
   // Call once, when the agent has been given its run.
   void begin(const ClusterId& cluster, claims::Runs::Run run);
@@ -56,6 +58,10 @@ class Registry {
   bool is_up_to_date() const { return registered_ && !out_of_date_ && !updating_; }
   // Why the mount is not usable, or the last try to write that failed. Otherwise empty.
   const std::string& error() const { return mount_.error().empty() ? error_ : mount_.error(); }
+
+  void set_terms(const cluster::StorageTerms& terms) { terms_ = terms; }
+  const cluster::StorageTerms& terms() const { return terms_; }
+  uint64_t claims_per_deletion() const { return claims_per_deletion_; }
 
   uint64_t new_token();
   // Fills in this host and run. It must be registered.
@@ -103,6 +109,8 @@ class Registry {
   Listener& listener_;
   HostName host_;
   uint64_t last_token_;
+  const uint64_t claims_per_deletion_;
+  cluster::StorageTerms terms_;
   Mount mount_;
   PauseTimer pause_timer_;
   CallQueue call_queue_;

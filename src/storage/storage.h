@@ -33,7 +33,8 @@ struct Result {
   };
 
   Status status = Status::kFailed;
-  // Of the file that `read_newest` found; or the size that `extend` has made durable.
+  // Of the file that a search found; the size that `extend` has made durable, or that `look_for` found; or the floor
+  // as it was after a claim had been created, or had been found to exist.
   uint64_t number = 0;
   std::string content{};
   // With kFailed: what failed, on which path, for an operator.
@@ -62,15 +63,20 @@ class Storage {
   virtual void extend(std::string path, uint64_t size, Done done) = 0;
   virtual void read(std::string path, Done done) = 0;
   // For an operator's file, such as an image, which may be large or behind a link. The answer need have no content.
-  virtual void look_for(std::string path, Done done) { read(std::move(path), std::move(done)); }
+  virtual void look_for(std::string path, Done done) = 0;
   // The folder's files are named 1, 2, 3 and so on, with no gap; other names do not count. Reads the last. File `known`
   // exists, unless that is 0, so a search may begin there. A folder that is missing or has no such file gives kAbsent.
   // If `known` is 0 it also fails where this host could not create a file, since a host takes a VM on after that read.
   virtual void read_newest(std::string folder, uint64_t known, Done done) = 0;
 
-  // `create` in two steps, of which the first commits the caller to nothing. The draft has a new name in the file's
-  // folder. With kOk, the answer has the content of that folder's file `known`. It is kAbsent, and there is no draft,
-  // if that file has gone. A `known` of 0 is as for `read_newest`.
+  // `read_newest` and `create` for a VM's claims, of which old ones may have been deleted: see series.h.
+  virtual void read_newest_claim(std::string folder, uint64_t known, Done done) = 0;
+  virtual void create_claim(std::string path, std::string content, Done done) = 0;
+  virtual void delete_claims_before(std::string folder, uint64_t number) = 0;
+
+  // `create_claim` in two steps, of which the first commits the caller to nothing. The draft has a new name in the
+  // file's folder. With kOk, the answer has the content of that folder's file `known`. It is kAbsent, and there is no
+  // draft, if that file has gone. A `known` of 0 is as for `read_newest`.
   virtual void write_draft(std::string draft, std::string content, uint64_t known, Done done) = 0;
   // At most once for a draft. In a pause it goes ahead of other calls, and leaves the draft to be discarded. So may a
   // call that fails.

@@ -1,12 +1,18 @@
 """A host that mounts a copy of the storage boots no guest from the copy's disks."""
 
-import functools
+import re
 import shutil
 import time
 
 import pytest
-from support.cluster import eventually
+from support.cluster import baton, eventually
 from support.real_guests import Guest, fill_with_images, qemu_img
+
+
+def copy_storage(cluster, to):
+    storage = cluster.dir / "storage"
+    shutil.copytree(storage, to, ignore=shutil.ignore_patterns(".*", "images"))
+    shutil.copytree(storage / "images", to / "images", symlinks=True)
 
 
 @pytest.fixture
@@ -18,9 +24,7 @@ def guest(start_cluster, tmp_path):
     qemu_img("create", "-f", "raw", images / "db.raw", "8M")
     guest = Guest(cluster, "db", "--disk", "db.raw")
     assert guest.ask("write 1 11") == "ok"
-    copy_tree = functools.partial(shutil.copytree, symlinks=True, ignore=shutil.ignore_patterns(".*"))
-    copy_tree(cluster.dir / "storage", tmp_path / "copy", ignore=shutil.ignore_patterns(".*", "images"))
-    copy_tree(images, tmp_path / "copy/images")
+    copy_storage(cluster, tmp_path / "copy")
     assert guest.ask("write 1 22") == "ok"
     return guest
 
@@ -59,3 +63,87 @@ def test_nor_a_fenced_hosts_while_the_only_witness_is_slow(guest, tmp_path):
         cluster.start_only("host-2")
         time.sleep(1.5)
     await_refusal(guest)
+
+
+HOSTS = ("host-0", "host-1", "host-2")
+
+
+class WriteIsLost(Exception):
+    pass
+
+
+def await_recorded_raise(storage):
+    """The second raise is asked for once the first is in the records, and the hosts have heard by the third."""
+    mark = storage / "images/.mark"
+    eventually(mark.exists, "the mark")
+    before = mark.stat().st_size
+    eventually(lambda: mark.stat().st_size >= before + 3, "the mark to rise")
+
+
+def mark_to_accept(guest):
+    def look():
+        if guest.qemu_pids() and guest.ask("read 1") == "ok 11":
+            raise WriteIsLost
+        return re.search(r"is an old copy .* --mark (\d+)", guest.shown().get("waiting_for", ""))
+
+    return eventually(look, "the guest's reason")[1]
+
+
+def cut_the_power_and_mount(cluster, folder):
+    for host in HOSTS:
+        cluster.crash(host)
+    for host in HOSTS:
+        cluster.set_flag(host, "--storage-dir", str(folder))
+    cluster.start_only(*HOSTS)
+
+
+def test_nor_once_every_host_has_the_copy_until_an_operator_accepts_it(guest, tmp_path):
+    await_recorded_raise(guest.cluster.dir / "storage")
+    cut_the_power_and_mount(guest.cluster, tmp_path / "copy")
+    baton("storage", "accept", tmp_path / "copy", "--mark", mark_to_accept(guest))
+    eventually(guest.qemu_pids, "the guest to boot from the copy")
+    assert guest.ask("read 1") == "ok 11"
+
+
+def test_nor_if_a_copy_of_this_very_moment_is_mounted_under_running_agents(guest, tmp_path):
+    cluster = guest.cluster
+    storage = cluster.dir / "storage"
+    assert guest.ask("write 1 11") == "ok"
+    copy_storage(cluster, tmp_path / "fresh")
+    storage.rename(tmp_path / "original")
+    (tmp_path / "fresh").rename(storage)
+    assert guest.ask("write 1 22") == "ok"
+    await_recorded_raise(tmp_path / "original")
+    cluster.run("vm", "stop", "db", "--force")
+    cluster.run("vm", "start", "db", "--no-wait")
+    mark_to_accept(guest)
+
+    storage.rename(tmp_path / "fresh")
+    (tmp_path / "original").rename(storage)
+    eventually(guest.qemu_pids, "the guest to boot from the original")
+    assert guest.ask("read 1") == "ok 22"
+
+
+def test_a_storage_that_is_copied_while_its_guests_are_stopped_needs_no_word(guest, tmp_path):
+    cluster = guest.cluster
+    await_recorded_raise(cluster.dir / "storage")
+    cluster.run("vm", "stop", "db", "--force")
+    copy_storage(cluster, tmp_path / "new")
+    cut_the_power_and_mount(cluster, tmp_path / "new")
+    cluster.run("vm", "start", "db")
+    assert guest.ask("read 1") == "ok 22"
+
+
+@pytest.mark.xfail(reason="open bug: a copy as new as the last recorded mark", raises=WriteIsLost, strict=True)
+def test_nor_from_a_copy_that_was_made_after_the_controllers_last_recorded_the_mark(guest, tmp_path):
+    cluster = guest.cluster
+    assert guest.ask("write 1 11") == "ok"
+    await_recorded_raise(cluster.dir / "storage")
+    controllers = [folder.name for folder in cluster.dir.glob("controller-*") if folder.is_dir()]
+    for name in controllers:
+        cluster.crash(name)
+    copy_storage(cluster, tmp_path / "late")
+    assert guest.ask("write 1 22", host="host-0") == "ok"
+    cut_the_power_and_mount(cluster, tmp_path / "late")
+    cluster.start_only(*controllers)
+    mark_to_accept(guest)

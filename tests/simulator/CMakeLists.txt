@@ -26,7 +26,8 @@ baton_test(simulator_test SLOW
           scenarios/default_deadline_test.cc scenarios/livelock_warning_test.cc
           scenarios/deadline_test.cc scenarios/journal_checker_test.cc scenarios/late_attempt_test.cc
           scenarios/lossy_pause_test.cc scenarios/migration_checker_test.cc scenarios/pause_budget_test.cc
-          scenarios/last_resort_test.cc scenarios/phases_test.cc scenarios/restore_test.cc
+          scenarios/last_resort_test.cc scenarios/old_claims_test.cc
+          scenarios/phases_test.cc scenarios/restore_test.cc
           scenarios/resume_test.cc scenarios/returning_hosts_test.cc scenarios/rollback_test.cc
           scenarios/rollout_pace_test.cc scenarios/rollout_test.cc
           scenarios/shared_network_test.cc scenarios/simulator_test.cc scenarios/slow_devices_test.cc scenarios/stage.cc

@@ -334,6 +334,31 @@ def test_each_weakening_of_claims_is_caught_and_the_rare_steps_are_taken(search,
     assert result.failure == failure, result.output
 
 
+@pytest.mark.parametrize("bounds", ["", "OLD_HOST SEAL_BY=2 LAST=9"], ids=["two hosts", "a host of 0.3.0"])
+def test_a_late_host_takes_nothing_from_the_deletion_of_old_claims(search, bounds):
+    result = search("floor", *bounds.split(), cycles=False)
+    assert result.exhaustive_and_clean, result.output
+
+
+@pytest.mark.parametrize(
+    "mistake, failure",
+    [
+        ("WITNESS", "witnessed"),
+        ("LINK_IGNORES_FLOOR", "forked"),
+        ("FLOOR_BEFORE_LINK", "forked"),
+        ("CHECKS_THE_CLAIM_BEFORE", "forked"),
+        ("CACHED_FLOOR", "misled"),
+        ("SEARCH_IGNORES_FLOOR", "misled"),
+        ("DELETES_BEFORE_RAISING", "misled"),
+        ("NO_GAP OLD_HOST", "forked"),
+        ("DELETES_WITHOUT_A_SEAL OLD_HOST", "forked"),
+    ],
+)
+def test_each_weakening_of_the_floor_is_caught(search, mistake, failure):
+    result = search("floor", *mistake.split(), cycles=False)
+    assert result.failure == failure, result.output
+
+
 def test_a_real_guests_source_resumes_if_and_only_if_its_destination_is_known_never_to_have_run(search):
     result = search("real_guest")
     assert result.exhaustive_and_clean, result.output

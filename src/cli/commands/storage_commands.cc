@@ -1,4 +1,4 @@
-// The commands about the guests' storage: storage create and storage check. They use a folder, and no controller.
+// The commands about the guests' storage: create, accept and check. They use a folder, and no controller.
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
@@ -9,6 +9,7 @@
 #include "storage/folder/folder.h"
 #include "storage/folder/mount_check.h"
 #include "storage/folder/shared_files.h"
+#include "storage/storage_mark.h"
 
 namespace baton::cli {
 namespace {
@@ -40,6 +41,21 @@ void create(const Context& context, const CreateArguments& arguments) {
   storage::Folder(arguments.folder).assign_to(arguments.cluster, arguments.replaces);
   context.print({fmt::format("{} is the storage of cluster {}.\n", printable(arguments.folder), id),
                  nlohmann::ordered_json{{"folder", arguments.folder}, {"cluster_id", id}}.dump()});
+}
+
+struct AcceptArguments {
+  std::string folder;
+  uint64_t mark = 0;
+};
+
+void accept(const Context& context, const AcceptArguments& arguments) {
+  require_folder(arguments.folder);
+  if (storage::Folder(arguments.folder).storage_id().empty())
+    throw Error(Exit::kNotFound, arguments.folder + " holds no storage's id; give the agents' --storage-dir");
+  const fs::path images = (fs::path(arguments.folder) / storage::kMarkFile).parent_path();
+  const uint64_t mark = storage::Folder(images).extend(storage::kMarkName, arguments.mark);
+  context.print({fmt::format("The mark of {} is {}.\n", printable(arguments.folder), mark),
+                 nlohmann::ordered_json{{"folder", arguments.folder}, {"mark", mark}}.dump()});
 }
 
 struct CheckArguments {
@@ -133,6 +149,16 @@ void add_storage_commands(CLI::App& app, Context& context) {
   add_text(creator, "--replaces", &to_create.replaces,
            "The id of a storage that is lost for good, as `host show` gives it")
       ->type_name("ID");
+
+  CLI::App& acceptor =
+      add_command(storage, "accept", "Let guests boot from an old copy of the storage, without their later writes",
+                  {"baton storage accept /mnt/baton --mark 81234"});
+  auto& to_accept = on_run<AcceptArguments>(acceptor, [&](const AcceptArguments& given) { accept(context, given); });
+  add_folder(acceptor, to_accept.folder);
+  acceptor.add_option("--mark", to_accept.mark, "The original's, as `vm show` gives it for a guest that is refused")
+      ->required()
+      ->check(CLI::Range(uint64_t{1}, storage::kHighestMark).description(""))
+      ->type_name("NUMBER");
 
   CLI::App& checker =
       add_command(storage, "check", "Test two hosts' mounts. Start it on one, and it says what to run on the other",

@@ -382,6 +382,7 @@ void Sessions::welcome(Session& session, const Host& host) {
   greeting.mutable_welcome()->set_forget_records(session.outdated);
   greeting.mutable_welcome()->set_list_unrecorded(needs_list_from(host, context_) || !session.remembers);
   *greeting.mutable_welcome()->mutable_storage() = host.record.storage();
+  *greeting.mutable_welcome()->mutable_storage_terms() = listener_.storage_terms(host);
   *greeting.mutable_welcome()->mutable_time() = context_.clock.now();
   if (const Host* former = context_.fleet.host(host.record.former().host()); former && former->in_service())
     *greeting.mutable_welcome()->mutable_former() = host.record.former();
@@ -685,6 +686,7 @@ void Sessions::send_heartbeat(Session& session) {
     heartbeat.set_echo_us(to_us(context_.now().time_since_epoch()) + *session.clock_offset_us);
   *heartbeat.mutable_storage() = session.host->record.storage();
   session.storage = heartbeat.storage();
+  *heartbeat.mutable_storage_terms() = listener_.storage_terms(*session.host);
   *heartbeat.mutable_time() = context_.clock.now();
   listener_.add_bandwidth(*session.host, heartbeat);
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));

@@ -44,6 +44,7 @@ class Sessions : public Fleet::Listener {
     virtual void on_storage_probed(const Host& host, const cluster::StorageProbe& answer) = 0;
     // As CopyCheck::takes_on.
     virtual bool checks_storage(const Host& host, const v1::HostStorage& found, uint64_t registration) = 0;
+    virtual cluster::StorageTerms storage_terms(const Host& host) const = 0;
     // As HostWrites::NextOwner.
     virtual const Host* next_owner(const cluster::VmRecord& record) const = 0;
     // As HostWrites::HasQuorum.

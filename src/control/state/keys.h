@@ -32,6 +32,7 @@ inline const std::string kLifted = kMirrored + "lifted/";
 inline const std::string kLink = kMirrored + "link/";
 inline const std::string kUplink = kMirrored + "uplink/";
 inline const std::string kUnrecorded = kMirrored + "unrecorded/";  // UnrecordedCopies, by host
+inline const std::string kStorageMark = kMirrored + "mark/";       // in decimal, by the storage's id
 inline const std::string kCluster = kMirrored + "cluster";         // ClusterRecord
 inline const std::string kQuorum = kMirrored + "quorum";           // QuorumRecord
 // See proto/baton/fencing.proto.

@@ -46,6 +46,10 @@ struct DiskCall {
     kStorageLookForLock,
     kStorageExamineMount,
     kStorageExtend,
+    // These heed a floor. An agent of 0.3.0 does not, so the calls that it makes must never lead past a seal.
+    kStorageReadNewestClaim,
+    kStorageCreateClaim,
+    kStorageDeleteClaims,
     // It is given the file of locks, the file and its contents. `offset` is the byte to lock, and `number` a
     // Replacement.
     kReplace = 100,

@@ -69,6 +69,9 @@ class Server {
       case DiskCall::kStorageLookForLock:
       case DiskCall::kStorageExamineMount:
       case DiskCall::kStorageExtend:
+      case DiskCall::kStorageReadNewestClaim:
+      case DiskCall::kStorageCreateClaim:
+      case DiskCall::kStorageDeleteClaims:
         result = storage::serve_call(call, given);
         return true;
     }

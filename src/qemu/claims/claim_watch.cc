@@ -68,9 +68,9 @@ std::optional<claims::Claim> ClaimWatch::advance(Time now, const ClusterId& clus
     try {
       const storage::Folder storage(root);
       storage.require(cluster);
-      const uint64_t number = storage.newest(folder, known);
+      const auto [number, text] = storage.series(folder).newest_claim(known);
       claims::Claim claim;
-      if (!storage::from_text(storage.read(storage::numbered(folder, number)).value_or(""), claim)) return Reading{};
+      if (!storage::from_text(text.value_or(""), claim)) return Reading{};
       return Reading{number, std::move(claim)};
     } catch (const std::runtime_error&) {
       return Reading{};

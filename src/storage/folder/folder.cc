@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <future>
 
 #include "base/system_error.h"
 #include "storage/folder/mount_rules.h"
@@ -79,7 +80,7 @@ std::string id_in(const std::string& text) {
   return is_valid_name(id) ? id : "";
 }
 
-// A name that is there stays there, so only an absence can be out of date.
+// A name that is there stays there, or is below a floor, so only an absence can be out of date.
 Descriptor open_afresh(const Descriptor& folder, const char* name, int flags) {
   if (Descriptor file{::openat(folder.get(), name, flags)}; file || errno != ENOENT) return file;
   forget_absent_names(folder);
@@ -151,21 +152,34 @@ Descriptor Folder::open_to_read(const fs::path& name) const {
   return file;
 }
 
-uint64_t Folder::newest(const fs::path& folder, uint64_t known) const {
-  const Descriptor parent = open_parent(folder / "1", /*make=*/false);
-  if (!parent) return known;
-  forget_absent_names(parent);
-  // A listing would cost more as the folder grows, and network filesystems cache listings.
-  const auto exists = [&](uint64_t number) {
-    const std::string name = std::to_string(number);
-    if (Descriptor{::openat(parent.get(), name.c_str(), kLookupFlags)}) return true;
-    if (errno != ENOENT) fail("look for", folder / name);
-    return false;
-  };
-  uint64_t step = 1;
-  for (; step != 0 && exists(known + step); step *= 2) known += step;
-  while ((step /= 2) > 0) known += exists(known + step) ? step : 0;
-  return known;
+Folder::Numbered::Numbered(const Folder& root, fs::path folder)
+    : root_(root), folder_(std::move(folder)), opened_(root.open_parent(folder_ / "1", /*make=*/false)) {
+  if (opened_) forget_absent_names(opened_);
+}
+
+bool Folder::Numbered::exists(uint64_t number) const {
+  if (!opened_) return false;
+  const std::string name = std::to_string(number);
+  if (Descriptor{::openat(opened_.get(), name.c_str(), kLookupFlags)}) return true;
+  if (errno != ENOENT) root_.fail("look for", folder_ / name);
+  return false;
+}
+
+std::optional<std::string> Folder::Numbered::read(uint64_t number) const {
+  return root_.read_constant(folder_ / std::to_string(number));
+}
+
+void Folder::Numbered::remove(uint64_t number) const {
+  const std::string name = std::to_string(number);
+  if (::unlinkat(opened_.get(), name.c_str(), 0) != 0 && errno != ENOENT) root_.fail("remove", folder_ / name);
+}
+
+uint64_t Folder::size_of(const fs::path& name) const {
+  const Descriptor parent = open_parent(name, /*make=*/false);
+  if (!parent) return 0;
+  const std::optional<uint64_t> size = fresh_size(parent, name.filename(), AT_SYMLINK_NOFOLLOW);
+  if (!size && errno != ENOENT) fail("look for", name);
+  return size.value_or(0);
 }
 
 bool Folder::create(const fs::path& name, std::string_view bytes) const {
@@ -177,6 +191,11 @@ bool Folder::create(const fs::path& name, std::string_view bytes) const {
   return link(parent, draft.file(), draft.name(), name);
 }
 
+Folder::Claimed Folder::create_claim(const fs::path& name, std::string_view bytes) const {
+  const bool is_new = create(name, bytes);
+  return {is_new, size_of(name.parent_path() / kFloorName)};
+}
+
 void Folder::write_draft(const fs::path& draft, std::string_view bytes) const {
   const WithoutUmask without_umask;
   const Descriptor parent = open_parent(draft, /*make=*/true);
@@ -186,14 +205,18 @@ void Folder::write_draft(const fs::path& draft, std::string_view bytes) const {
   file.keep();
 }
 
-bool Folder::publish(const fs::path& draft, const fs::path& name) const {
+// A real guest is paused meanwhile, so the floor is read while the link is synced.
+Folder::Claimed Folder::publish(const fs::path& draft, const fs::path& name) const {
   const Descriptor folder = open_parent(draft, /*make=*/false);
   if (!folder) fail("open the folder of", draft, ENOENT);
   const Descriptor parent{::openat(folder.get(), ".", kReadFlags | O_DIRECTORY)};
   if (!parent) fail("open the folder of", draft);
   const Descriptor file{::openat(parent.get(), draft.filename().c_str(), kReadFlags)};
   if (!file) fail("open", draft);
-  return link(parent, file, draft.filename().c_str(), name);
+  std::future<uint64_t> floor;
+  const bool is_new = link(parent, file, draft.filename().c_str(), name,
+                           [&] { floor = std::async(&Folder::size_of, this, name.parent_path() / kFloorName); });
+  return {is_new, floor.get()};
 }
 
 void Folder::discard(const fs::path& draft) const {
@@ -219,9 +242,11 @@ Folder::Rehearsal Folder::rehearse(const fs::path& folder) const {
   return {.publishing = publishing, .one_lock = (Time::clock::now() - locking_began) / 3};
 }
 
-bool Folder::link(const Descriptor& parent, const Descriptor& file, const char* draft, const fs::path& name) const {
+bool Folder::link(const Descriptor& parent, const Descriptor& file, const char* draft, const fs::path& name,
+                  const std::function<void()>& on_linked) const {
   const fs::path leaf = name.filename();
   if (::linkat(parent.get(), draft, parent.get(), leaf.c_str(), 0) == 0) {
+    on_linked();
     // GlusterFS does not pass a folder's sync to its disk, but the file's takes the new link along.
     sync(file, name);
     sync(parent, name);
@@ -231,6 +256,7 @@ bool Folder::link(const Descriptor& parent, const Descriptor& file, const char* 
   const int error = errno;
   const Descriptor winner = open_afresh(parent, leaf.c_str(), kReadFlags);
   if (!winner) fail("create", name, error);
+  on_linked();
   sync(winner, name);
   sync(parent, name);
   return false;

@@ -163,6 +163,18 @@ void FolderStorage::read_newest(std::string folder, uint64_t known, Done done) {
   call({.kind = DiskCall::kStorageReadNewest, .number = known}, folder, "", std::move(done));
 }
 
+void FolderStorage::read_newest_claim(std::string folder, uint64_t known, Done done) {
+  call({.kind = DiskCall::kStorageReadNewestClaim, .number = known}, folder, "", std::move(done));
+}
+
+void FolderStorage::create_claim(std::string path, std::string content, Done done) {
+  call({DiskCall::kStorageCreateClaim}, path, content, std::move(done));
+}
+
+void FolderStorage::delete_claims_before(std::string folder, uint64_t number) {
+  call({.kind = DiskCall::kStorageDeleteClaims, .number = number}, folder, "", [](const Result&) {});
+}
+
 void FolderStorage::write_draft(std::string draft, std::string content, uint64_t known, Done done) {
   call({.kind = DiskCall::kStorageWriteDraft, .number = known}, draft, content, std::move(done));
 }

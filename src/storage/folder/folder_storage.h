@@ -38,6 +38,9 @@ class FolderStorage final : public Storage {
   void read(std::string path, Done done) override;
   void look_for(std::string path, Done done) override;
   void read_newest(std::string folder, uint64_t known, Done done) override;
+  void read_newest_claim(std::string folder, uint64_t known, Done done) override;
+  void create_claim(std::string path, std::string content, Done done) override;
+  void delete_claims_before(std::string folder, uint64_t number) override;
   void write_draft(std::string draft, std::string content, uint64_t known, Done done) override;
   void publish(std::string draft, std::string path, bool in_pause, Done done) override;
   void discard(std::string draft) override;

@@ -26,6 +26,18 @@ inline void forget_absent_names_beside(const std::filesystem::path& file) {
   forget_absent_names(Descriptor{::open(file.parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)});
 }
 
+// Of a regular file. Empty, with errno set, if there is none or the storage does not say.
+inline std::optional<uint64_t> fresh_size(const Descriptor& folder, const std::filesystem::path& name, int flags) {
+  struct statx status {};
+  // A safe answer rests on this call too, so its failure counts.
+  if (::statx(folder.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MTIME | STATX_SIZE, &status) != 0 ||
+      ::statx(folder.get(), name.c_str(), flags | AT_STATX_FORCE_SYNC, STATX_TYPE | STATX_SIZE, &status) != 0)
+    return std::nullopt;
+  if (S_ISREG(status.stx_mode)) return status.stx_size;
+  errno = EINVAL;
+  return std::nullopt;
+}
+
 // A QEMU that may write an image has a shared lock on this byte, and others look for it: see its block/file-posix.c.
 inline struct flock writers_byte(short type) {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = 101, .l_len = 1, .l_pid = 0};

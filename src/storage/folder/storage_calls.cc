@@ -62,18 +62,20 @@ std::string check_folder(const Folder& folder, const Request& request) {
     folder.require(request.cluster);
     return describe_wrong_storage(found.empty() ? "without an id" : found, request.storage_id);
   }
-  const bool takes_a_vm_on =
-      (request.kind == DiskCall::kStorageReadNewest || request.kind == DiskCall::kStorageWriteDraft) &&
-      request.number == 0;
+  const bool searches =
+      request.kind == DiskCall::kStorageReadNewest || request.kind == DiskCall::kStorageReadNewestClaim;
+  const bool takes_a_vm_on = (searches || request.kind == DiskCall::kStorageWriteDraft) && request.number == 0;
   return request.sound && takes_a_vm_on ? folder.mount_refusal() : "";
 }
 
 Result read_newest(const Folder& folder, const Request& request) {
   if (request.number == 0) folder.require_writable(request.path);
-  const uint64_t number = folder.newest(request.path, request.number);
+  const Folder::Numbered series = folder.series(request.path);
+  auto [number, content] = request.kind == DiskCall::kStorageReadNewest ? series.newest(request.number)
+                                                                        : series.newest_claim(request.number);
   if (number == 0) return {kAbsent};
+  if (content) return {kOk, number, std::move(*content)};
   const fs::path path = request.path / std::to_string(number);
-  if (std::optional<std::string> content = folder.read_constant(path)) return {kOk, number, std::move(*content)};
   return {.error = path.string() + " has gone from the storage, or its mount answers from a cache"};
 }
 
@@ -85,11 +87,15 @@ Result write_draft(const Folder& folder, const Request& request) {
   return {.status = kOk, .content = std::move(*known)};
 }
 
+Result result_of(const Folder::Claimed& claimed) {
+  return {claimed.is_new ? kOk : kExists, claimed.floor};
+}
+
 Result publish(const Folder& folder, const Request& request) {
-  const bool is_new = folder.publish(request.content, request.path);
+  const Folder::Claimed claimed = folder.publish(request.content, request.path);
   const bool in_pause = request.number != 0;
   if (!in_pause) folder.discard(request.content);
-  return {is_new ? kOk : kExists};
+  return result_of(claimed);
 }
 
 Result rehearse(const Folder& folder, const fs::path& path, Time began) {
@@ -112,8 +118,11 @@ Result look_for_lock(const fs::path& image, std::string_view vm) {
 }
 
 Result look_for(const fs::path& file) {
-  forget_absent_names_beside(file);
-  return {fs::is_regular_file(file) ? kOk : kAbsent};
+  const Descriptor folder{::open(file.parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)};
+  const std::optional<uint64_t> size = folder ? fresh_size(folder, file.filename(), 0) : std::nullopt;
+  if (!size && errno != ENOENT && errno != ENOTDIR && errno != EINVAL)
+    throw_system_error("cannot look for " + file.string());
+  return {size ? kOk : kAbsent, size.value_or(0)};
 }
 
 Result carry_out(const Request& request) {
@@ -124,7 +133,13 @@ Result carry_out(const Request& request) {
   switch (request.kind) {
     case DiskCall::kStorageCreate:
       return {folder.create(request.path, request.content) ? kOk : kExists};
+    case DiskCall::kStorageCreateClaim:
+      return result_of(folder.create_claim(request.path, request.content));
+    case DiskCall::kStorageDeleteClaims:
+      folder.series(request.path).delete_claims_before(request.number);
+      return {kOk};
     case DiskCall::kStorageReadNewest:
+    case DiskCall::kStorageReadNewestClaim:
       return read_newest(folder, request);
     case DiskCall::kStorageLookFor:
       return look_for(request.root / request.path);

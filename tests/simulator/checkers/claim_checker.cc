@@ -6,10 +6,17 @@
 namespace baton::simulator {
 
 uint64_t ClaimChecker::newest_number(const VmName& vm) const {
-  const std::string folder = storage::claims_folder(vm);
-  uint64_t number = 0;
-  while (world_.files.contains(storage::numbered(folder, number + 1))) ++number;
-  return number;
+  // Not by Series, which is among what this checks. The floor is always the number of a claim.
+  uint64_t number = floor_of(vm);
+  for (uint64_t next = 0;; number = next) {
+    next = storage::number_after(number, claim(vm, number).sealed());
+    if (!world_.files.contains(storage::numbered(storage::claims_folder(vm), next))) return number;
+  }
+}
+
+uint64_t ClaimChecker::floor_of(const VmName& vm) const {
+  const auto floor = world_.files.find(storage::claims_folder(vm) + '/' + storage::kFloorName);
+  return floor == world_.files.end() ? 0 : floor->second.size();
 }
 
 claims::Claim ClaimChecker::claim(const VmName& vm, uint64_t number) const {
@@ -21,7 +28,8 @@ claims::Claim ClaimChecker::claim(const VmName& vm, uint64_t number) const {
 void ClaimChecker::on_run(const Place& place, const model::Snapshot& /*state*/, std::string_view from) {
   const uint64_t newest = newest_number(place.vm);
   const uint64_t at_last_run = std::exchange(newest_at_last_run_[place], newest);
-  for (uint64_t number = from == "resume" ? at_last_run : newest; number <= newest; ++number) {
+  for (uint64_t number = from == "resume" ? std::max(at_last_run, floor_of(place.vm)) : newest; number <= newest;
+       number = storage::number_after(number, claim(place.vm, number).sealed())) {
     if (std::ranges::count(claim(place.vm, number).holders(), place.host.value, &claims::Holder::host) > 0) continue;
     world_.log.violate("claims", "{} runs {} from {}, though claim {} leaves it out", place.host.value, place.vm.value,
                        from, number);

@@ -19,6 +19,7 @@ class ClaimChecker : public Witness {
   void on_disks_swapped() override { records_lost_ = true; }
 
   uint64_t newest_number(const VmName& vm) const;
+  uint64_t floor_of(const VmName& vm) const;
   claims::Claim claim(const VmName& vm, uint64_t number) const;
 
   World& world_;

@@ -23,8 +23,14 @@ class SharedStorage final : public storage::MemoryStorage {
   Executor& server() { return server_; }
 
   Weather weather;
+  // The server is held as the next claim that has no draft is sent.
+  bool hangs_at_next_claim = false;
 
  private:
+  void create_claim(std::string path, std::string content, Done done) override {
+    if (std::exchange(hangs_at_next_claim, false)) server_.hold();
+    MemoryStorage::create_claim(std::move(path), std::move(content), std::move(done));
+  }
   void schedule(int requests, Operation operation, Done done) override;
 
   Executor server_;

@@ -15,7 +15,7 @@ size_t rack_of(const Fleet& fleet, size_t host) {
 }
 
 host::Options agent_options(const Fleet& fleet, size_t number) {
-  host::Options options{.tuning = fleet.tuning};
+  host::Options options{.tuning = fleet.tuning, .claims_per_deletion = fleet.claims_per_deletion};
   options.spec.set_name(host_name(number));
   options.spec.set_rack(fmt::format("rack-{}", rack_of(fleet, number)));
   options.spec.set_peer_address(options.spec.name());

@@ -39,6 +39,7 @@ struct Fleet {
   Duration store_latency = 1ms;
   transport::Tuning tuning;
   model::Options vms;
+  uint64_t claims_per_deletion = storage::kClaimsPerDeletion;
 };
 
 class World {

@@ -122,6 +122,28 @@ TEST_F(FolderStorageTest, FindsTheNewestFromAnyThatIsKnown) {
   EXPECT_THAT(read_newest("vms/db", 20).error, HasSubstr("has gone"));
 }
 
+TEST_F(FolderStorageTest, DeletesOnlyTheClaimsAfterASealAndShowsTheFloorToWhoeverFillsAHole) {
+  const auto claim = [&](uint64_t number, const std::string& content = "claim") {
+    return await(std::bind_front(&Storage::create_claim, &storage_, "vms/db/" + std::to_string(number), content));
+  };
+  const auto newest = [&](uint64_t known) {
+    return await(std::bind_front(&Storage::read_newest_claim, &storage_, "vms/db", known)).number;
+  };
+  claim(1);
+  claim(2, "!");
+  Folder(root_).extend("vms/db/floor", 2);
+  for (uint64_t number = 6; number <= 9; ++number) EXPECT_THAT(claim(number), FieldsAre(kOk, 2, "", ""));
+  EXPECT_EQ(newest(0), 9);
+  storage_.delete_claims_before("vms/db", 9);
+  io_.run_one();
+  EXPECT_EQ(std::distance(fs::directory_iterator(root_ / "vms/db"), {}), 4);
+
+  EXPECT_THAT(claim(7), FieldsAre(kOk, 9, "", ""));
+  for (const uint64_t known : {0, 2, 6, 7, 9}) EXPECT_EQ(newest(known), 9);
+  // The search that an agent of 0.3.0 asks for.
+  EXPECT_EQ(read_newest("vms/db").number, 2);
+}
+
 TEST_F(FolderStorageTest, AFolderThatIsMissingOrEmptyOrAnothersSaysNothingOfClaims) {
   const auto expect_failure = [&](const std::string& why) {
     for (const Result& result : {read("vms/db/1"), read_newest("vms/db"), create("vms/db/1")}) {
