@@ -61,7 +61,7 @@ storage that only rises, a file beside the disks has it as its size, and no gues
 | Each host raises a mark of its own, in its host's record | No. 10,000 hosts would write the store 5,000 times a second |
 | The mark is a time, so that nothing need be recorded | No. A host whose storage hung before it was fenced would make the original look old |
 | One agent of each storage raises it | No. An agent opens the folder by its name. With a fresh copy mounted under it, it would raise the copy's mark while its guests wrote to the original |
-| **One guest's process of each storage raises it, in the folder from which it opened its disks** | Chosen. The mark goes where the writes go. It costs a storage five requests and the store one write every 2 s, and nothing where no real guest runs |
+| **One guest's process of each storage raises it, in the folder from which it opened its disks** | Chosen. The mark goes where the writes go. It costs a storage seven requests and the store one write every 2 s, and nothing where no real guest runs |
 
 A storage that is copied while its guests are stopped has the recorded mark, so a move needs no new step. A restore needs `baton storage accept`, which only lengthens the file.
 It takes the number from the refusal, so it does not hold while a guest still writes to the original. The mark is in `images`, since that may be a mount of its own, and the disks are what it speaks for.

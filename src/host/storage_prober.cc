@@ -90,6 +90,8 @@ void StorageProber::on_inspected(const VmName& vm, const vm::Event& event) {
 }
 
 void StorageProber::raise_mark(const cluster::StorageProbe& question) {
+  // A question is repeated until its answer has arrived.
+  if (question.id() == raised_.id()) return answer(raised_, raised_.error());
   vm::Command command;
   command.set_raise_mark(question.mark());
   if (!ask_process_(VmName{question.vm()}, std::move(command))) return answer(question, "the VM does not run here");
@@ -98,8 +100,10 @@ void StorageProber::raise_mark(const cluster::StorageProbe& question) {
 
 void StorageProber::on_mark_raised(const VmName& vm, uint64_t mark) {
   if (!vm.is(raising_.vm())) return;
-  raising_.set_mark(mark);
-  answer(std::exchange(raising_, {}), mark == 0 ? "the VM's process could not raise the mark" : "");
+  raised_ = std::exchange(raising_, {});
+  raised_.set_mark(mark);
+  if (mark == 0) raised_.set_error("the VM's process could not raise the mark");
+  answer(raised_, raised_.error());
 }
 
 void StorageProber::answer(const cluster::StorageProbe& question, const std::string& error) {

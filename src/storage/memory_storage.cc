@@ -117,7 +117,7 @@ void MemoryStorage::publish(std::string draft, std::string path, bool in_pause, 
   auto operation = [&files = files_, draft = std::move(draft), path = std::move(path), in_pause] {
     const auto file = files.find(draft);
     if (file == files.end()) return Result{.error = draft + " has gone"};
-    const Result result = add_claim(files, path, file->second);
+    Result result = add_claim(files, path, file->second);
     if (!in_pause) files.erase(draft);
     return result;
   };
