@@ -1,6 +1,7 @@
 // Makes the read with which a start begins. That also fails where the host could not write.
 #include "host/storage_prober.h"
 
+#include "qemu/settings/images.h"
 #include "qemu/settings/settings.h"
 #include "storage/claim_files.h"
 
@@ -12,10 +13,9 @@ constexpr size_t kMostInspections = 1024;
 // A controller repeats its question every half second, and waits for two.
 constexpr int kMostTimesAsked = 3;
 
-std::vector<std::string> images_of(const v1::QemuSettings& settings) {
-  std::vector<std::string> images{settings.kernel(), settings.initrd()};
-  for (const v1::QemuDisk& disk : settings.disks()) images.push_back(disk.image());
-  std::erase(images, "");
+std::vector<std::string> names_of_images(const v1::QemuSettings& settings) {
+  std::vector<std::string> images;
+  for (const qemu::NamedImage& image : qemu::images_of(settings)) images.push_back(image.name);
   return images;
 }
 
@@ -25,7 +25,7 @@ void StorageProber::probe(const cluster::StorageProbe& question, const v1::VmSpe
   if (!registry_.error().empty()) return answer(question, registry_.error());
   if (!registry_.registered() || !is_valid_name(question.vm())) return;
   if (reading_.size() == kMostReads || !reading_.insert(question.vm()).second) return;
-  auto on_result = [this, question, images = images_of(spec.qemu())](const storage::Result& result) {
+  auto on_result = [this, question, images = names_of_images(spec.qemu())](const storage::Result& result) {
     go_on(question, result.error, images);
   };
   registry_.storage().read_newest(storage::claims_folder(VmName{question.vm()}), 0,

@@ -1,5 +1,7 @@
 # Controllers and the command line use this one too.
-baton_library(baton_qemu_settings SOURCES settings/levels.cc settings/settings.cc settings/vfio.cc
+baton_library(baton_qemu_settings
+  SOURCES settings/cpu.cc settings/identity.cc settings/images.cc
+          settings/levels.cc settings/settings.cc settings/vfio.cc
   USES baton_base baton_vm_messages fmt::fmt xxhash)
 
 # An agent asks QEMU what it can do.
@@ -33,6 +35,7 @@ baton_library(baton_qemu
           sender.cc vm_loop.cc whole_vm.cc
           claims/claim_watch.cc comparison/incoming_socket.cc comparison/memory_digest.cc
           disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/formats.cc disk/sync_relay.cc
+          hardware/clock_setter.cc hardware/disk_devices.cc hardware/pci.cc
           machine/command_line.cc machine/console.cc machine/disks.cc machine/halt_watch.cc
           machine/heard_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc

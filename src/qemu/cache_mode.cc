@@ -40,7 +40,8 @@ void restore_cache_modes(const Disks& disks, Monitor& monitor) {
   const auto on_return = [&disks, &monitor](const nlohmann::json& buses) {
     for (const nlohmann::json& device : buses.at(0).at("devices")) {
       const auto disk = std::ranges::find(disks.all(), device.value("qdev_id", ""), &Disks::Disk::device);
-      if (disk != disks.all().end() && disk->is_written()) restore(device, monitor);
+      if (disk != disks.all().end() && disk->is_written() && disk->kind == Disks::Kind::kVirtio)
+        restore(device, monitor);
     }
   };
   monitor.post({.name = "query-pci", .on_return = on_return});

@@ -152,6 +152,7 @@ std::string Sender::trouble() const {
   if (machine_.halts().waits_for_room(Time::clock::now())) return "the guest is paused, since its storage is full";
   if (machine_.flusher().keeps_failing()) return "QEMU cannot flush the guest's disks";
   if (pausing_ && machine_.flusher().is_overdue(Time::clock::now())) return "a flush of the guest's disks does not end";
+  if (!machine_.disks().scsi_cache_trouble().empty()) return machine_.disks().scsi_cache_trouble();
   if (!images_.trouble.empty()) return images_.trouble;
   if (!pages_trouble_.empty()) return pages_trouble_;
   if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
@@ -164,10 +165,13 @@ std::string Sender::trouble() const {
 std::string Sender::remedy() const {
   if (machine_.has_corrupt_disk()) return "stop the guest, and repair the image with qemu-img check";
   if (machine_.syncs().owes_error())
-    return "check the storage; the guest can move once its next sync of that disk has failed";
+    return "check the storage; the guest can move once its next sync of that disk has failed, or if that is a SCSI "
+           "disk, once it is stopped and started";
   if (machine_.halts().waits_for_room(Time::clock::now())) return "";
   if (machine_.flusher().keeps_failing())
     return "check the storage, and stop and start the guest if its own syncs keep failing";
+  if (!machine_.disks().scsi_cache_trouble().empty())
+    return "turn that cache on in the guest, or stop the guest and give the disk ,writethrough";
   return images_.remedy;
 }
 
@@ -179,6 +183,7 @@ void Sender::open(uint64_t attempt, const vm::BeginPrecopy& begin) {
 void Sender::start_streams() {
   images_ = {};
   name_check_.emplace(machine_.images());
+  machine_.look_at_scsi_caches();
   stream_.emplace(shared_);
   machine_.halts().read_firmware_log(machine_.monitor());
   if (destination_takes_pages_ && can_name_pages_ && shares_memory(machine_.spec().qemu()) &&
@@ -369,6 +374,7 @@ void Sender::fill_window(uint64_t limit) {
 
 void Sender::save() {
   machine_.history().on_switchover();
+  machine_.look_at_scsi_caches();
   if (machine_.memory_to_compare() >= 0 || (pages_ && std::string_view(machine_.accelerator()) == kKvm)) {
     fetch_registers(machine_.monitor());
   }
@@ -386,6 +392,7 @@ void Sender::continue_switchover() {
 
 std::optional<vm::Stopped> Sender::saved() {
   if (!has_qemu_ended() || !pages_trouble_.empty() || machine_.migration() != "completed") return std::nullopt;
+  if (!machine_.disks().scsi_cache_trouble().empty()) return std::nullopt;
   const std::optional<uint64_t> memory =
       memory_digest_.advance(machine_.memory_to_compare(), machine_.spec().memory_bytes());
   if (!memory) return std::nullopt;

@@ -5,6 +5,7 @@
 
 #include "cli/output/table.h"
 #include "hypervisor/backends.h"
+#include "qemu/settings/identity.h"
 #include "qemu/settings/settings.h"
 
 namespace baton::cli {
@@ -20,15 +21,51 @@ std::string in_words(const v1::VfioMigration& migration) {
 
 std::string machine_of(const v1::VmSpec& spec) {
   if (!hypervisor::is_real_guest(spec)) return "";
-  return fmt::format("{}, with {} x {}", qemu::machine_type_of(spec.qemu()), qemu::vcpus_of(spec.qemu()),
-                     qemu::cpu_model_of(spec.qemu()));
+  const v1::QemuSettings& settings = spec.qemu();
+  std::string cpu = qemu::cpu_model_of(settings);
+  for (const std::string& flag : settings.cpu_flags()) cpu += "," + flag;
+  return fmt::format("{}, with {} x {}{}", qemu::machine_type_of(settings), qemu::vcpus_of(settings), cpu,
+                     settings.guest_agent() ? " and a guest agent's channel" : "");
+}
+
+std::string uefi_of(const v1::QemuSettings& settings) {
+  if (!settings.has_uefi()) return "";
+  const v1::QemuUefi& uefi = settings.uefi();
+  return fmt::format("{}, with {}variables in {}", uefi.firmware(), uefi.secure() ? "protected " : "",
+                     uefi.variables());
 }
 
 std::string disks_of(const v1::QemuSettings& settings) {
   std::vector<std::string> disks;
-  for (const v1::QemuDisk& disk : settings.disks())
-    disks.push_back(disk.image() + (disk.read_only() ? " (read-only)" : ""));
+  for (const v1::QemuDisk& disk : settings.disks()) {
+    std::string& text = disks.emplace_back(disk.image());
+    for (const std::string& base : disk.bases()) text += " over " + base;
+    std::vector<std::string> notes;
+    if (disk.bus() != v1::QemuDisk::VIRTIO) notes.emplace_back(disk.bus() == v1::QemuDisk::CDROM ? "CD-ROM" : "SCSI");
+    if (disk.read_only()) notes.emplace_back("read-only");
+    if (disk.write_through()) notes.emplace_back("write-through");
+    if (!disk.serial().empty()) notes.push_back("serial " + disk.serial());
+    if (!notes.empty()) text += fmt::format(" ({})", fmt::join(notes, ", "));
+  }
   return fmt::format("{}", fmt::join(disks, ", "));
+}
+
+std::string uuid_of(const v1::Vm& vm) {
+  return qemu::uuid_of(VmName{vm.name()}, vm.spec().qemu());
+}
+
+std::string features_of(const v1::HostSpec& host) {
+  std::vector<std::string> features(host.features().begin(), host.features().end());
+  std::erase_if(features, [](const std::string& feature) { return feature.starts_with(qemu::kCpuFlagFeature); });
+  return fmt::format("{}", fmt::join(features, " "));
+}
+
+std::string cpu_flags_of(const v1::HostSpec& host) {
+  std::vector<std::string> flags;
+  for (const std::string& feature : host.features()) {
+    if (feature.starts_with(qemu::kCpuFlagFeature)) flags.push_back(feature.substr(qemu::kCpuFlagFeature.size()));
+  }
+  return fmt::format("{}", fmt::join(flags, " "));
 }
 
 std::string nics_of(const v1::Vm& vm) {

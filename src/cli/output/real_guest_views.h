@@ -8,6 +8,11 @@
 namespace baton::cli {
 
 std::string machine_of(const v1::VmSpec& spec);
+std::string uefi_of(const v1::QemuSettings& settings);
+std::string uuid_of(const v1::Vm& vm);
+// The first leaves out what the second has.
+std::string features_of(const v1::HostSpec& host);
+std::string cpu_flags_of(const v1::HostSpec& host);
 std::string disks_of(const v1::QemuSettings& settings);
 std::string nics_of(const v1::Vm& vm);
 std::string vfio_of(const v1::QemuSettings& settings);

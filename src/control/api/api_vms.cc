@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "control/api/mac_addresses.h"
+#include "control/api/new_guests.h"
 #include "control/api/policies.h"
 #include "control/api/selection.h"
 #include "control/parts.h"
@@ -13,7 +14,6 @@
 #include "control/state/keys.h"
 #include "migration/ownership/generations.h"
 #include "migration/ownership/record.h"
-#include "qemu/settings/settings.h"
 
 namespace baton::control {
 namespace {
@@ -92,10 +92,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   cluster::VmRecord record;
   record.set_name(request.name());
   *record.mutable_spec() = request.spec();
-  if (request.spec().has_qemu() &&
-      std::ranges::count(host.spec().features(), qemu::hardware_feature(qemu::kHardwareVersion)) > 0)
-    record.mutable_spec()->mutable_qemu()->set_hardware_version(qemu::kHardwareVersion);
-  if (request.spec().has_qemu()) qemu::mark_machine_type(*record.mutable_spec()->mutable_qemu());
+  complete_new_guest(*record.mutable_spec(), host, fleet);
   if (absl::Status status = set_policy(record, request.policy(), parts); !status.ok()) return status;
   record.set_id(parts.context.new_id());
   migration::make_current(record, parts.context.store.position(), parts.context.new_id());

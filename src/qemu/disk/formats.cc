@@ -22,16 +22,45 @@ struct Qcow2Header {
   uint32_t magic;
   uint32_t version;
   uint64_t backing_file_offset;
-  std::array<uint64_t, 7> other_fields;
+  uint32_t backing_file_size;
+  std::array<uint32_t, 13> other_fields;
   // From version 3.
   uint64_t incompatible_features;
+  std::array<uint32_t, 5> more_fields;
+  uint32_t header_length;
 
+  static Qcow2Header at_start_of(std::string_view bytes) {
+    Qcow2Header fields{};
+    std::memcpy(&fields, bytes.data(), std::min(bytes.size(), sizeof fields));
+    return fields;
+  }
   bool is_qcow2() const { return be32toh(magic) == kMagic; }
-  bool names_another_file() const {
-    return backing_file_offset != 0 ||
-           (be32toh(version) >= 3 && (be64toh(incompatible_features) & kExternalDataFile) != 0);
+  bool has_data_file() const {
+    return be32toh(version) >= 3 && (be64toh(incompatible_features) & kExternalDataFile) != 0;
+  }
+  size_t length() const {
+    return be32toh(version) >= 3 ? be32toh(header_length) : offsetof(Qcow2Header, incompatible_features);
   }
 };
+
+// As much of that range as there is.
+std::string_view part_of(std::string_view bytes, uint64_t offset, uint64_t size) {
+  return bytes.substr(std::min<uint64_t>(offset, bytes.size()), size);
+}
+
+// Each extension has a type, a length, and its data padded to 8 bytes. Type 0 ends them.
+std::string_view backing_format_in(std::string_view extensions) {
+  constexpr uint32_t kBackingFormat = 0xe2792aca;
+  std::array<uint32_t, 2> head{};
+  while (extensions.size() >= sizeof head) {
+    std::memcpy(head.data(), extensions.data(), sizeof head);
+    const uint64_t length = be32toh(head[1]);
+    if (head[0] == 0) break;
+    if (be32toh(head[0]) == kBackingFormat) return part_of(extensions, sizeof head, length);
+    extensions = part_of(extensions, sizeof head + (length + 7) / 8 * 8, extensions.size());
+  }
+  return "";
+}
 
 struct Signature {
   std::string_view format;
@@ -69,14 +98,22 @@ std::string_view format_among(const auto& signatures, std::string_view header) {
 }  // namespace
 
 std::string problem_with_qcow2(std::string_view header, const std::string& name, bool is_named_qcow2) {
-  Qcow2Header fields{};
-  std::memcpy(&fields, header.data(), std::min(header.size(), sizeof fields));
+  const Qcow2Header fields = Qcow2Header::at_start_of(header);
   if (fields.is_qcow2() != is_named_qcow2) {
     return fmt::format("image {} is {}qcow2; a name must end in .qcow2 exactly if the image is one", name,
                        is_named_qcow2 ? "not " : "");
   }
-  if (!is_named_qcow2 || !fields.names_another_file()) return "";
-  return fmt::format("image {} needs a backing file or a data file; make it whole with qemu-img convert", name);
+  if (!is_named_qcow2 || !fields.has_data_file()) return "";
+  return fmt::format("image {} needs a data file; make it whole with qemu-img convert", name);
+}
+
+std::optional<BackingFile> backing_file_in(std::string_view header) {
+  const Qcow2Header fields = Qcow2Header::at_start_of(header);
+  const uint64_t offset = be64toh(fields.backing_file_offset);
+  if (!fields.is_qcow2() || offset == 0) return std::nullopt;
+  const std::string_view extensions = part_of(header.substr(0, offset), fields.length(), header.size());
+  return BackingFile{.name = std::string(part_of(header, offset, be32toh(fields.backing_file_size))),
+                     .format = std::string(backing_format_in(extensions))};
 }
 
 std::string problem_with_foreign_format(std::string_view header, const std::string& name) {

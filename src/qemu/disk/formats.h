@@ -1,13 +1,23 @@
 // Tells a disk image's format by its first bytes.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
 namespace baton::qemu {
 
-// So many are enough.
-inline constexpr size_t kImageHeaderSize = 512;
+// So many are enough. A qcow2 image has its backing file's name after its header's extensions.
+inline constexpr size_t kImageHeaderSize = 8192;
+
+// What a qcow2 image says of its backing file. Whoever made the image chose both, so the name is never opened.
+struct BackingFile {
+  std::string name;
+  // Empty if it does not say.
+  std::string format;
+};
+// The header must have passed problem_with_qcow2().
+std::optional<BackingFile> backing_file_in(std::string_view header);
 
 // Each of these three says why the image cannot be used, and what to do; or nothing if it can.
 

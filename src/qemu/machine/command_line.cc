@@ -3,7 +3,10 @@
 
 #include <fmt/core.h>
 
+#include "qemu/hardware/disk_devices.h"
+#include "qemu/hardware/pci.h"
 #include "qemu/machine/halt_watch.h"
+#include "qemu/settings/identity.h"
 #include "qemu/settings/settings.h"
 #include "qemu/settings/vfio.h"
 
@@ -22,13 +25,6 @@ void add_memory(CommandLine& command, const v1::VmSpec& spec, int file) {
   command.add("-global", "migration.multifd-flush-after-each-section=off");
 }
 
-void add_disk(CommandLine& command, const Disks::Disk& disk, int boot_index) {
-  command.add("-blockdev", disk.options.dump());
-  // The guest hears of every error but a lack of room, for which QEMU pauses it.
-  command.add("-device", fmt::format("virtio-blk-pci,id={},drive={},bootindex={},werror=enospc,rerror=report",
-                                     disk.device, disk.node(), boot_index));
-}
-
 // QEMU is given no name, which might lead to another file by the time that it looks.
 void add_images(CommandLine& command, const v1::QemuSettings& settings, std::span<const ImageFile> images) {
   for (const ImageFile& image : images) {
@@ -38,6 +34,7 @@ void add_images(CommandLine& command, const v1::QemuSettings& settings, std::spa
     if (image.is_disk()) command.files.push_back({image.descriptor.get(), image.is_written()});
     if (image.use == ImageFile::Use::kKernel) command.add("-kernel", path);
     if (image.use == ImageFile::Use::kInitrd) command.add("-initrd", path);
+    if (image.use == ImageFile::Use::kFirmware) add_uefi(command, settings.uefi(), path);
   }
   if (!settings.kernel().empty()) command.add("-append", settings.command_line());
 }
@@ -68,6 +65,18 @@ void add_vfio_devices(CommandLine& command, const vfio::Assignment& assignment, 
   command.pinned_bytes = memory_bytes + kPinnedBesidesMemory;
 }
 
+void add_identity(CommandLine& command, const VmName& vm, const v1::QemuSettings& settings) {
+  if (const std::string uuid = uuid_of(vm, settings); !uuid.empty()) command.add("-uuid", uuid);
+  if (!settings.smbios().empty()) command.add("-smbios", smbios_option_of(settings));
+}
+
+// By default the device has two queues for each of 31 ports, which a pause would save and load.
+void add_guest_agent(CommandLine& command, int socket) {
+  command.add("-device", "virtio-serial-pci,max_ports=2");
+  command.add("-chardev", "socket,id=agent,fd=" + command.pass(socket));
+  command.add("-device", "virtserialport,chardev=agent,name=org.qemu.guest_agent.0");
+}
+
 // Neither device has any state to migrate, or a PCI slot.
 void add_signs_of_failure(CommandLine& command, const v1::QemuSettings& settings) {
   command.add("-chardev", fmt::format("ringbuf,id={},size=64", kFirmwareLog));
@@ -90,7 +99,8 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
   CommandLine command = bare_qemu(arguments.features.contains(kKvm));
   command.add("-name", "guest=" + arguments.vm.value + ",debug-threads=on");
   command.add("-machine", machine_type_of(settings));
-  command.add("-cpu", cpu_model_of(settings) + ",enforce");
+  command.add("-cpu", cpu_option_of(settings));
+  add_identity(command, arguments.vm, settings);
   command.add("-smp", std::to_string(vcpus_of(settings)));
   add_memory(command, spec, attachments.memory);
   // A guest that suspended itself could not be told from one that is paused.
@@ -101,21 +111,24 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
     command.add("-chardev", "socket,id=devices,fd=" + command.pass(attachments.device_port));
     command.add("-serial", "chardev:devices");
   }
+  add_root_ports(command, settings);
   // Of a NIC's offloads, only these are missing from some of the kernels that hosts may have.
   const char* offloads = settings.hardware_version() == 0 ? "" : ",host_uso=off,guest_uso4=off,guest_uso6=off";
   for (int number = 0; number < settings.nics_size(); ++number) {
     command.add("-netdev", fmt::format("tap,id=nic{},fd={}", number, command.pass(attachments.taps.at(number))));
-    command.add("-device", fmt::format("virtio-net-pci,netdev=nic{},mac={},romfile={}", number,
-                                       to_string(mac_of(arguments.vm, settings, number)), offloads));
+    command.add("-device", fmt::format("virtio-net-pci,netdev=nic{},mac={},romfile={}{}", number,
+                                       to_string(mac_of(arguments.vm, settings, number)), offloads,
+                                       pci_address_of(settings.nics(number))));
   }
   add_images(command, settings, attachments.images);
-  for (int boot_index = 0; const Disks::Disk& disk : attachments.disks) add_disk(command, disk, ++boot_index);
+  add_disks(command, attachments.disks);
   command.add("-device", "virtio-rng-pci");
   if (!settings.vfio().empty()) add_vfio_devices(command, *attachments.vfio, spec.memory_bytes());
   // The guest reports the memory that it frees, which then takes no room and is not sent. QEMU does not count that as a
   // write, so two copies may differ there. Memory that is pinned for a device cannot be given back.
   if (settings.hardware_version() > 0 && !settings.compare_memory() && settings.vfio().empty())
     command.add("-device", "virtio-balloon-pci,free-page-reporting=on");
+  if (attachments.guest_agent >= 0) add_guest_agent(command, attachments.guest_agent);
   add_signs_of_failure(command, settings);
   if (incoming) command.add("-incoming", "defer");
   return command;

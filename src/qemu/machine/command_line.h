@@ -20,6 +20,8 @@ struct Attachments {
   // One for each of the spec's NICs.
   std::vector<int> taps;
   int memory = -1;
+  // Only if the spec asks for that channel.
+  int guest_agent = -1;
   std::span<const ImageFile> images;
   std::span<const Disks::Disk> disks;
   const vfio::Assignment* vfio = nullptr;

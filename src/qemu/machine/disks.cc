@@ -18,16 +18,56 @@ Monitor::Command export_of(const Disks::Disk& disk) {
                         {"allow-inactive", true}}};
 }
 
+// A base's node is named after its disk's, such as disk0.b.b. QEMU allows a name 31 characters.
+void name_nodes(nlohmann::json& options, const std::string& name) {
+  options["node-name"] = name;
+  if (options.contains("backing") && !options["backing"].is_null()) name_nodes(options["backing"], name + ".b");
+}
+
+bool has_lost_a_driver(const nlohmann::json& options, const std::string& complaint) {
+  if (complaint.ends_with(fmt::format(" {} is ejected", options.at("node-name").get<std::string>()))) return true;
+  const nlohmann::json base = options.value("backing", nlohmann::json{});
+  return !base.is_null() && has_lost_a_driver(base, complaint);
+}
+
 }  // namespace
 
-Disks::Disks(std::span<const ImageFile> images) {
-  for (const ImageFile& image : images) {
-    if (!image.is_disk()) continue;
-    nlohmann::json options = block_device(image);
-    options["node-name"] = fmt::format("disk{}", disks_.size());
-    disks_.push_back({fmt::format("virtio-disk{}", disks_.size()), std::move(options), image.name,
-                      SyncRelay::id_of(image.descriptor)});
+Disks::Disks(std::span<const ImageFile> images, const v1::QemuSettings& settings) {
+  for (; !images.empty(); images = images.subspan(1)) {
+    const ImageFile& image = images.front();
+    if (!image.is_disk() || image.use == ImageUse::kBase) continue;
+    const int number = static_cast<int>(disks_.size());
+    Disk disk{fmt::format("virtio-disk{}", number), block_device(images), image.name,
+              SyncRelay::id_of(image.descriptor), Kind::kFlash};
+    name_nodes(disk.options, fmt::format("disk{}", number));
+    if (image.use != ImageUse::kUefiVariables) {
+      disk.settings = settings.disks(number);
+      disk.kind = is_on_scsi(disk.settings) ? Kind::kScsi
+                  : settings.has_uefi()     ? Kind::kVirtioWithFixedCache
+                                            : Kind::kVirtio;
+    }
+    disks_.push_back(std::move(disk));
   }
+}
+
+void Disks::look_at_scsi_caches(Monitor& monitor) {
+  const auto begins_cached = [](const Disk& disk) {
+    return disk.kind == Kind::kScsi && disk.is_written() && !disk.settings.write_through();
+  };
+  if (std::ranges::none_of(disks_, begins_cached)) return;
+  scsi_cache_trouble_.clear();
+  const auto on_return = [this, begins_cached](const nlohmann::json& devices) {
+    for (const nlohmann::json& device : devices) {
+      const nlohmann::json medium = device.value("inserted", nlohmann::json::object());
+      const auto disk = std::ranges::find(disks_, medium.value("node-name", ""), &Disk::node);
+      if (disk != disks_.end() && begins_cached(*disk) && !medium.at("cache").at("writeback"))
+        scsi_cache_trouble_ = "the guest has turned off the write cache of SCSI disk " + disk->image;
+    }
+  };
+  const auto on_error = [this](const std::string& why) {
+    scsi_cache_trouble_ = "QEMU cannot say whether the write caches of the guest's SCSI disks are on: " + why;
+  };
+  monitor.post({.name = "query-block", .on_return = on_return, .on_error = on_error});
 }
 
 void Disks::check(Monitor& monitor, const Done& done) {
@@ -40,7 +80,7 @@ void Disks::check(Monitor& monitor, const Done& done) {
   };
   const auto on_error = [this, &monitor, done](const std::string& why) {
     for (Disk& disk : disks_) {
-      if (why.ends_with(" " + disk.node() + " is ejected")) return replace(monitor, disk, done);
+      if (has_lost_a_driver(disk.options, why)) return replace(monitor, disk, done);
     }
     done(why);
   };
@@ -70,7 +110,7 @@ std::vector<std::string> Disks::written() const {
 // The new node is inactive until the next `cont`, so it needs none of the locks that the old one still has.
 void Disks::replace(Monitor& monitor, Disk& disk, const Done& done) {
   Disk next = disk;
-  next.options["node-name"] = fmt::format("reopened{}", ++replacements_);
+  name_nodes(next.options, fmt::format("reopened{}", ++replacements_));
   next.options["active"] = false;
   const auto remove = [&monitor, done](const std::string& node, const std::string& trouble) {
     const auto on_answer = [done, trouble](const auto& /*answer*/) { done(trouble); };

@@ -17,19 +17,30 @@ class Disks {
  public:
   // With why the guest must not run yet; or with nothing.
   using Done = std::function<void(const std::string& trouble)>;
+  enum class Kind {
+    // The guest can turn its write cache off and on (see cache_mode.h).
+    kVirtio,
+    // Under UEFI it cannot, since the firmware uses a disk without the I/O ports by which that mode is restored.
+    kVirtioWithFixedCache,
+    kScsi,
+    // UEFI's variables.
+    kFlash,
+  };
   struct Disk {
-    // The id of its virtio device, and QEMU's BlockdevOptions for its present node.
+    // The id of its device, and QEMU's BlockdevOptions for its present node.
     std::string device;
     nlohmann::json options;
     // As the spec names it.
     std::string image;
     SyncRelay::FileId file;
+    Kind kind;
+    v1::QemuDisk settings;
 
     std::string node() const { return options.at("node-name"); }
     bool is_written() const { return !options.at("read-only"); }
   };
 
-  explicit Disks(std::span<const ImageFile> images);
+  Disks(std::span<const ImageFile> images, const v1::QemuSettings& settings);
 
   const std::vector<Disk>& all() const { return disks_; }
   // An activation may have failed. After a migration that is called off QEMU tries one by itself, and reports nothing.
@@ -44,10 +55,17 @@ class Disks {
   // requests in flight to do that.
   void start_exports(Monitor& monitor, const hypervisor::RunFolder& folder) const;
 
+  // QEMU's stream does not say that a guest has turned a SCSI disk's write cache off, and nothing can do that on the
+  // destination. The guest would send no flushes there, so it must not move. This asks, if it has such a disk.
+  void look_at_scsi_caches(Monitor& monitor);
+  // Why it must not, once the monitor has answered. Otherwise empty.
+  const std::string& scsi_cache_trouble() const { return scsi_cache_trouble_; }
+
  private:
   void replace(Monitor& monitor, Disk& disk, const Done& done);
 
   std::vector<Disk> disks_;
+  std::string scsi_cache_trouble_;
   bool suspected_ = false;
   // As of the latest check: the migration's thread may yet deactivate or activate the nodes.
   bool migration_is_ending_ = false;

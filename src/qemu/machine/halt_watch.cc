@@ -56,7 +56,7 @@ v1::Halt HaltWatch::halt(Time now) const {
     halt.set_detail("its guest's kernel has panicked; `baton vm console` may say why, and `baton vm restart` boots it");
   } else if (halt.cause() == v1::Halt::CANNOT_BOOT) {
     halt.set_detail(
-        "its firmware has found nothing to boot; the first disk must boot with a BIOS, and not only with UEFI");
+        "its firmware has found nothing to boot; the first disk must boot with a BIOS, or else the guest needs --uefi");
   }
   return halt;
 }

@@ -7,6 +7,7 @@
 #include "base/descriptor.h"
 #include "baton/vm.pb.h"
 #include "qemu/disk/boot_file.h"
+#include "qemu/settings/images.h"
 
 namespace baton::qemu {
 
@@ -15,16 +16,15 @@ bool is_same_file(const vm::FileIdentity& left, const vm::FileIdentity& right);
 std::optional<vm::FileIdentity> identity_at(const std::filesystem::path& path);
 
 struct ImageFile {
-  enum class Use { kKernel, kInitrd, kReadOnlyDisk, kDisk };
+  using Use = ImageUse;
 
   // Throws, and says what to do, unless the name leads to a file within the folder, whose path is canonical.
   static ImageFile open(const std::filesystem::path& folder, const std::string& name, Use use);
 
-  bool is_disk() const { return use >= Use::kReadOnlyDisk; }
-  bool is_written() const { return use == Use::kDisk; }
-  // The name says what format it is. If the contents did, a guest could rewrite its raw disk to name any file of the
-  // host.
-  bool is_qcow2() const { return is_disk() && name.ends_with(".qcow2"); }
+  // QEMU opens the file itself, as a block node.
+  bool is_disk() const { return use >= Use::kBase; }
+  bool is_written() const { return use >= Use::kDisk; }
+  bool is_qcow2() const { return is_disk() && is_named_qcow2(name); }
   // It leads to this very file, in this process and in any that inherits the descriptor.
   std::string lasting_path() const { return "/proc/self/fd/" + std::to_string(descriptor.get()); }
 
@@ -42,7 +42,7 @@ struct ImageFile {
   Descriptor descriptor;
   vm::FileIdentity first_identity;
   uint64_t first_size = 0;
-  // Of a kernel or an initrd, once Images has it.
+  // Of a kernel, an initrd or firmware, once Images has it.
   std::optional<BootFile> boot_file;
 };
 

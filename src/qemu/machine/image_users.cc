@@ -16,6 +16,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kOwner = ".owner";
 constexpr const char* kReaders = ".readers";
+// No VM's name has a plus.
+constexpr std::string_view kAsBase = "+base";
 // No image's name begins with a dot.
 constexpr const char* kIndex = ".files";
 // Where files have no time of creation, a new one may have a deleted one's identity. Only the old one has this
@@ -65,7 +67,9 @@ void add_recorded_names(const fs::path& folder, const vm::FileIdentity& file, st
 }  // namespace
 
 fs::path ImageUsers::record_of(const ImageFile& image) const {
-  return image.path.string() + (image.is_written() ? kOwner : fmt::format("{}/{}", kReaders, vm_.value));
+  if (image.is_written()) return image.path.string() + kOwner;
+  return fmt::format("{}{}/{}{}", image.path.string(), kReaders, vm_.value,
+                     image.use == ImageUse::kBase ? kAsBase : "");
 }
 
 fs::path ImageUsers::index_of(const ImageFile& image) const {
@@ -121,11 +125,19 @@ std::string ImageUsers::conflict_over(const ImageFile& image) const {
     if (!image.is_written() || !fs::is_directory(readers)) continue;
     storage::forget_absent_names_beside(readers / vm_.value);
     for (const fs::directory_entry& reader : fs::directory_iterator(readers)) {
-      if (reader.path().filename() == vm_.value) continue;
+      const std::string user = reader.path().filename();
+      if (user == vm_.value) continue;
+      if (user.ends_with(kAsBase)) {
+        return fmt::format(
+            "image {} is the base of a disk of VM {}, so no VM may write it; use an overlay or a copy or, if that disk "
+            "is "
+            "deleted, remove {}",
+            image.name, user.substr(0, user.size() - kAsBase.size()), reader.path().string());
+      }
       return fmt::format(
           "image {} is read by VM {}, so no other may write it; add ,readonly, use a copy or, if that VM is deleted, "
           "remove {}",
-          image.name, reader.path().filename().string(), reader.path().string());
+          image.name, user, reader.path().string());
     }
   }
   return "";

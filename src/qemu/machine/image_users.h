@@ -5,6 +5,7 @@
 //
 //   IMAGE.owner        A link to the writer's name. The storage creates it only once.
 //   IMAGE.readers/VM   An empty file.
+//   IMAGE.readers/VM+base  The same, of a base. That keeps even this VM from writing it, which would ruin its overlay.
 //   .files/INODE-BORN  A link to FORMAT:IMAGE, as the file was last used. It leads to the records of a renamed file.
 #pragma once
 

@@ -13,8 +13,45 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Text from a header, for a message.
+std::string printable(std::string text) {
+  constexpr size_t kLongest = 100;
+  std::ranges::replace_if(
+      text, [](unsigned char letter) { return letter < ' ' || letter > '~'; }, '?');
+  return text.substr(0, kLongest);
+}
+
+// The storage is not asked. A path outside the folder is where the base once was, or is on another host.
+bool means(const fs::path& backing_name, const ImageFile& overlay, const ImageFile& base, const fs::path& folder) {
+  const auto is_base = [&](const fs::path& path) { return path == base.path || path == folder / base.name; };
+  const auto from = [&](const fs::path& image) { return (image.parent_path() / backing_name).lexically_normal(); };
+  if (is_base(from(overlay.path)) || is_base(from(folder / overlay.name))) return true;
+  if (backing_name.is_relative() || backing_name.native().starts_with((folder / "").native())) return false;
+  return backing_name.filename() == base.path.filename() || backing_name.filename() == fs::path(base.name).filename();
+}
+
+// Over any other base, or none, the guest would read wrong data.
+std::string problem_with_base(std::string_view header, const ImageFile& disk, const ImageFile* base,
+                              const fs::path& folder) {
+  const std::optional<BackingFile> named = backing_file_in(header);
+  if (!named) return base ? fmt::format("image {} has no backing file; leave out base={}", disk.name, base->name) : "";
+  if (!base) {
+    return fmt::format("image {} needs a backing file, {}; add ,base=IMAGE to its disk, or use qemu-img convert",
+                       disk.name, printable(named->name));
+  }
+  const std::string format = base->is_qcow2() ? "qcow2" : "raw";
+  if (!means(named->name, disk, *base, folder)) {
+    return fmt::format("image {} was made over {}, not {}; if that is the same image, say so with qemu-img rebase -u",
+                       disk.name, printable(named->name), base->name);
+  }
+  if (named->format.empty() || named->format == format) return "";
+  return fmt::format("image {} was made over a {} image, and by its name {} is {}", disk.name, printable(named->format),
+                     base->name, format);
+}
+
 // `is_data`: the guest only reads it, and does not boot from it.
-void check_format(const ImageFile& disk, const ImageUsers& users, bool incoming, bool is_data) {
+void check_format(const ImageFile& disk, const ImageFile* base, const fs::path& folder, const ImageUsers& users,
+                  bool incoming, bool is_data) {
   // A guest may write what it likes to its raw disk, and must not make itself impossible to move.
   if (!disk.is_qcow2() && users.is_written_as_raw(disk)) return;
   std::string header(kImageHeaderSize, '\0');
@@ -26,6 +63,7 @@ void check_format(const ImageFile& disk, const ImageUsers& users, bool incoming,
   // A guest that has had it as a raw disk keeps it.
   if (!problem.empty() && !disk.is_qcow2() && (incoming || users.is_recorded(disk))) problem.clear();
   if (problem.empty()) problem = problem_with_qcow2(header, disk.name, disk.is_qcow2());
+  if (problem.empty()) problem = problem_with_base(header, disk, base, folder);
   if (!problem.empty()) throw std::runtime_error(problem);
 }
 
@@ -36,26 +74,30 @@ bool allows_direct_io(const ImageFile& disk) {
 }
 
 std::shared_ptr<const std::vector<ImageFile>> open_all(const fs::path& folder, const v1::QemuSettings& settings) {
-  using Use = ImageFile::Use;
   auto files = std::make_shared<std::vector<ImageFile>>();
-  if (!settings.kernel().empty()) files->push_back(ImageFile::open(folder, settings.kernel(), Use::kKernel));
-  if (!settings.initrd().empty()) files->push_back(ImageFile::open(folder, settings.initrd(), Use::kInitrd));
-  for (ImageFile& file : *files) file.boot_file.emplace(file.open_to_read(), file.name);
-  for (const v1::QemuDisk& disk : settings.disks()) {
-    files->push_back(ImageFile::open(folder, disk.image(), disk.read_only() ? Use::kReadOnlyDisk : Use::kDisk));
+  for (const NamedImage& image : images_of(settings)) {
+    ImageFile& file = files->emplace_back(ImageFile::open(folder, image.name, image.use));
+    if (!file.is_disk()) file.boot_file.emplace(file.open_to_read(), file.name);
   }
   return files;
 }
 
+// Of the first of these. Null if it has none.
+const ImageFile* base_of(std::span<const ImageFile> images) {
+  return images.size() > 1 && images[1].use == ImageUse::kBase ? &images[1] : nullptr;
+}
+
 }  // namespace
 
-nlohmann::json block_device(const ImageFile& disk) {
+// With "backing" given, even as null, QEMU ignores the name in the header.
+nlohmann::json block_device(std::span<const ImageFile> images) {
+  const ImageFile& disk = images.front();
   nlohmann::json options{{"driver", disk.is_qcow2() ? "qcow2" : "raw"},
                          {"read-only", !disk.is_written()},
                          {"cache", {{"direct", allows_direct_io(disk)}}},
                          {"file", {{"driver", "file"}, {"filename", disk.lasting_path()}}}};
   if (disk.is_written()) options["discard"] = "unmap";
-  if (disk.is_qcow2()) options["backing"] = nullptr;
+  if (disk.is_qcow2()) options["backing"] = base_of(images) ? block_device(images.subspan(1)) : nullptr;
   return options;
 }
 
@@ -64,14 +106,16 @@ Images::Images(fs::path folder, const VmName& vm, const v1::QemuSettings& settin
       incoming_(incoming),
       users_(fs::weakly_canonical(folder_), vm),
       files_(open_all(fs::weakly_canonical(folder_), settings)) {
-  for (const ImageFile& image : *files_) {
+  const fs::path canonical_folder = fs::weakly_canonical(folder_);
+  for (std::span rest(*files_); !rest.empty(); rest = rest.subspan(1)) {
+    const ImageFile& image = rest.front();
     if (incoming) {
       arrivals_.push_back(image.identity());
     } else if (const std::string conflict = users_.conflict_over(image); !conflict.empty()) {
       throw std::runtime_error(conflict);
     }
-    const bool is_data = !image.is_written() && &image != &files_->front();
-    if (image.is_disk()) check_format(image, users_, incoming, is_data);
+    const bool is_data = image.use == ImageUse::kReadOnlyDisk && &image != &files_->front();
+    if (image.is_disk()) check_format(image, base_of(rest), canonical_folder, users_, incoming, is_data);
   }
 }
 

@@ -14,8 +14,8 @@ namespace baton::qemu {
 
 using FileIdentities = google::protobuf::RepeatedPtrField<vm::FileIdentity>;
 
-// QEMU's BlockdevOptions for a disk.
-nlohmann::json block_device(const ImageFile& disk);
+// QEMU's BlockdevOptions for the first of these, over the bases that follow it.
+nlohmann::json block_device(std::span<const ImageFile> images);
 
 class Images {
  public:
@@ -23,7 +23,7 @@ class Images {
   Images(std::filesystem::path folder, const VmName& vm, const v1::QemuSettings& settings, bool incoming);
 
   const std::filesystem::path& folder() const { return folder_; }
-  // The kernel, the initrd, and then the disks. Other threads may keep them.
+  // In the order of images_of(). Other threads may keep them.
   const std::shared_ptr<const std::vector<ImageFile>>& files() const { return files_; }
 
   // Once QEMU has opened and locked them all, so that a start which fails leaves no record. It throws if another VM was

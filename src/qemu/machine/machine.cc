@@ -91,7 +91,8 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
       nics_(nics_for(arguments.vm, spec_.qemu())),
       memory_(hypervisor::guest_memory(hypervisor::page_count(spec_))),
       images_(arguments.image_dir, arguments.vm, spec_.qemu(), incoming),
-      disks_(*images_.files()),
+      disks_(*images_.files(), spec_.qemu()),
+      clock_(spec_.qemu().guest_agent() ? std::make_optional<ClockSetter>(arguments.vm, incoming) : std::nullopt),
       vfio_(arguments.vm, spec_.qemu(), vfio_host(arguments)),
       process_(command_line(device_port, incoming)),
       monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)),
@@ -117,6 +118,7 @@ CommandLine Machine::command_line(int device_port, bool incoming) const {
   Attachments attachments{.console = console_.far_end(), .device_port = device_port, .memory = memory_->fd()};
   attachments.images = *images_.files();
   attachments.disks = disks_.all();
+  if (clock_) attachments.guest_agent = clock_->far_end();
   attachments.vfio = &vfio_;
   for (const Nic& nic : nics_) attachments.taps.push_back(nic.tap());
   CommandLine command = qemu::command_line(spec_, arguments_, attachments, incoming);
@@ -135,6 +137,7 @@ void Machine::watch(hypervisor::Poller& poller) const {
   }
   syncs_.watch(poller);
   heard_errors_.watch(poller);
+  if (clock_) clock_->watch(poller);
   flusher_.watch(poller);
   if (needs_cont()) poller.wake_by(std::max(continue_at_, Time::clock::now()));
   poller.wake_by(guest_announces_at_);
@@ -181,6 +184,7 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   if (syncs_.take_failures(poller)) heard_errors_.on_failure();
   if (poller.ready(monitor_.fd())) read_monitor();
   heard_errors_.on_wake();
+  if (clock_ && poller.ready(clock_->fd())) clock_->on_readable(std::chrono::system_clock::now());
   flusher_.on_wake(poller);
   throttle_.on_wake(running());
   keep_running();
@@ -365,6 +369,7 @@ void Machine::on_event(const std::string& name, const nlohmann::json& data) {
   }
   if (name != "RESUME" && name != "STOP") return;
   running_ = name == "RESUME";
+  if (running_ && clock_) clock_->on_running(std::chrono::system_clock::now());
   if (running_) return history_.on_running();
   console_.flush();
   if (stopping_) return history_.on_stopped();

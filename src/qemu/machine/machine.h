@@ -6,6 +6,7 @@
 #include "hypervisor/ipc/vm_arguments.h"
 #include "qemu/disk/flusher.h"
 #include "qemu/disk/sync_relay.h"
+#include "qemu/hardware/clock_setter.h"
 #include "qemu/machine/console.h"
 #include "qemu/machine/disks.h"
 #include "qemu/machine/halt_watch.h"
@@ -45,6 +46,7 @@ class Machine {
   ShimLink& shim() { return shim_; }
   const Images& images() const { return images_; }
   const Disks& disks() const { return disks_; }
+  void look_at_scsi_caches() { disks_.look_at_scsi_caches(monitor_); }
   const SyncRelay& syncs() const { return syncs_; }
   Flusher& flusher() { return flusher_; }
   HaltWatch& halts() { return halts_; }
@@ -128,6 +130,8 @@ class Machine {
   ShimLink shim_;
   Images images_;
   Disks disks_;
+  // Only if the spec has a channel for the guest's agent.
+  std::optional<ClockSetter> clock_;
   vfio::Assignment vfio_;
   Process process_;
   Monitor monitor_;

@@ -30,9 +30,18 @@ void ask_for_features(Monitor& monitor, Abilities& abilities) {
       const bool runs = cpu.value("unavailable-features", nlohmann::json::array()).empty();
       const std::string name = cpu.at("name");
       // Each model's first version is listed under its plain name too.
-      if (is_portable && runs && !name.ends_with("-v1")) abilities.features.insert("cpu:" + name);
+      if (is_portable && runs && !name.ends_with("-v1")) abilities.features.insert(cpu_model_feature(name));
     }
   };
+  // That model has every flag that this host can give to a guest which may move.
+  const auto on_flags = [&](const nlohmann::json& expansion) {
+    for (const auto& [flag, value] : expansion.at("model").at("props").items()) {
+      if (value == true) abilities.features.insert(cpu_flag_feature(flag));
+    }
+  };
+  monitor.post({.name = "query-cpu-model-expansion",
+                .arguments = {{"type", "static"}, {"model", {{"name", "max"}}}},
+                .on_return = on_flags});
   monitor.post({.name = "query-machines", .on_return = on_machines});
   monitor.post({.name = "query-cpu-definitions", .on_return = on_cpus});
 }
@@ -64,6 +73,7 @@ Abilities try_accelerator(bool kvm) {
   Abilities abilities{.features = {kvm ? kKvm : kEmulation}};
   for (uint32_t version = 1; version <= kHardwareVersion; ++version)
     abilities.features.insert(hardware_feature(version));
+  abilities.features.insert(kFeaturesOfThisVersion.begin(), kFeaturesOfThisVersion.end());
   try {
     ask_for_features(monitor, abilities);
     await(kTimeToAnswer, "QEMU does not answer", [&] { return monitor.idle(); });

@@ -6,17 +6,18 @@
 #include <netinet/ether.h>
 #include <xxhash.h>
 
-#include <filesystem>
 #include <optional>
 
 #include "hypervisor/backends.h"
+#include "qemu/settings/identity.h"
+#include "qemu/settings/images.h"
 #include "qemu/settings/vfio.h"
 
 namespace baton::qemu {
 namespace {
 
 constexpr uint32_t kMostVcpus = 255;
-constexpr int kMostDisks = 16;
+constexpr uint32_t kMostPciBuses = 16;
 constexpr int kMostNics = 8;
 constexpr uint64_t kMiB = 1 << 20;
 constexpr uint64_t kLeastMemory = 16 * kMiB;
@@ -27,40 +28,6 @@ std::optional<Mac> parse_mac(const std::string& text) {
   ether_addr address{};
   if (text.size() != std::size("00:00:00:00:00:00") - 1 || !::ether_aton_r(text.c_str(), &address)) return std::nullopt;
   return std::to_array(address.ether_addr_octet);
-}
-
-// QEMU splits some of its options at commas and spaces.
-std::string problem_with_image(const std::string& name) {
-  const std::filesystem::path path = name;
-  const auto is_plain = [](const std::filesystem::path& part) {
-    const auto is_special = [](unsigned char letter) { return letter <= ' ' || letter == ','; };
-    return !part.empty() && !part.native().starts_with('.') && std::ranges::none_of(part.native(), is_special);
-  };
-  if (!name.empty() && path.is_relative() && std::ranges::all_of(path, is_plain)) return "";
-  return fmt::format(
-      "\"{}\" cannot name an image: give its path within the folder \"{}\" of the hosts' storage, such as "
-      "web/root.qcow2, with no comma, space or leading dot",
-      name, kImageFolder);
-}
-
-std::string problem_with_images(const v1::QemuSettings& settings) {
-  if (settings.kernel().empty() && settings.disks().empty()) return "a real guest needs a --disk or a --kernel";
-  if (settings.kernel().empty() && !(settings.initrd().empty() && settings.command_line().empty())) {
-    return "--initrd and --append need a --kernel";
-  }
-  if (settings.disks_size() > kMostDisks) return fmt::format("a guest can have {} disks at most", kMostDisks);
-  std::vector<std::string> names;
-  for (const v1::QemuDisk& disk : settings.disks()) {
-    if (std::ranges::count(names, disk.image()) > 0) return fmt::format("disk {} is given twice", disk.image());
-    names.push_back(disk.image());
-  }
-  for (const std::string& name : {settings.kernel(), settings.initrd()}) {
-    if (!name.empty()) names.push_back(name);
-  }
-  for (const std::string& name : names) {
-    if (std::string problem = problem_with_image(name); !problem.empty()) return problem;
-  }
-  return settings.command_line().find('\0') == std::string::npos ? "" : "the kernel's command line holds a NUL";
 }
 
 std::string problem_with_nics(const v1::QemuSettings& settings) {
@@ -77,6 +44,40 @@ std::string problem_with_nics(const v1::QemuSettings& settings) {
   return "";
 }
 
+std::string problem_with_pci_buses(const v1::QemuSettings& settings) {
+  for (const v1::QemuNic& nic : settings.nics()) {
+    if (nic.pci_bus() > kMostPciBuses) return fmt::format("a NIC's PCI bus can be {} at most", kMostPciBuses);
+    if (nic.pci_bus() > 0 && std::ranges::count(settings.nics(), nic.pci_bus(), &v1::QemuNic::pci_bus) > 1)
+      return fmt::format("only one NIC can be on PCI bus {}", nic.pci_bus());
+  }
+  return "";
+}
+
+// Those that no host of 0.3.0 has.
+std::set<std::string> newer_features_needed_by(const v1::QemuSettings& settings) {
+  std::set<std::string> features;
+  for (const v1::QemuDisk& disk : settings.disks()) {
+    if (!disk.bases().empty()) features.insert(kDiskBases);
+    if (is_on_scsi(disk) || !disk.serial().empty() || disk.write_through()) features.insert(kDiskOptions);
+  }
+  for (const std::string& flag : settings.cpu_flags())
+    features.insert(flag.starts_with('+') ? cpu_flag_feature(flag.substr(1)) : kCpuFlags);
+  if (settings.has_uefi()) features.insert(kUefi);
+  if (!settings.uuid().empty() || !settings.smbios().empty()) features.insert(kIdentity);
+  if (settings.guest_agent()) features.insert(kGuestAgent);
+  if (root_ports_of(settings) > 0) features.insert(kPciBuses);
+  return features;
+}
+
+bool needs_mark(const v1::QemuSettings& settings) {
+  return !settings.vfio().empty() || !newer_features_needed_by(settings).empty();
+}
+
+std::string without_mark(std::string type) {
+  if (type.ends_with(kNewerMachine)) type.resize(type.size() - kNewerMachine.size());
+  return type;
+}
+
 }  // namespace
 
 std::string hardware_feature(uint32_t version) {
@@ -87,18 +88,22 @@ uint32_t vcpus_of(const v1::QemuSettings& settings) {
   return std::max(settings.vcpus(), 1U);
 }
 
+// A mark with nothing to need it shows that a program of 0.3.0 has dropped those settings. It stays, and no host will
+// do.
 std::string machine_type_of(const v1::QemuSettings& settings) {
-  std::string type = settings.machine_type();
-  if (!settings.vfio().empty() && type.ends_with(kVfioMachine)) type.resize(type.size() - kVfioMachine.size());
+  const std::string type = needs_mark(settings) ? without_mark(settings.machine_type()) : settings.machine_type();
   return type.empty() ? kDefaultMachineType : type;
 }
 
 void mark_machine_type(v1::QemuSettings& settings) {
-  if (!settings.vfio().empty()) settings.set_machine_type(machine_type_of(settings).append(kVfioMachine));
+  settings.set_machine_type(without_mark(settings.machine_type()));
+  if (needs_mark(settings)) settings.set_machine_type(machine_type_of(settings).append(kNewerMachine));
 }
 
-std::string cpu_model_of(const v1::QemuSettings& settings) {
-  return settings.cpu_model().empty() ? kDefaultCpuModel : settings.cpu_model();
+uint32_t root_ports_of(const v1::QemuSettings& settings) {
+  uint32_t ports = 0;
+  for (const v1::QemuNic& nic : settings.nics()) ports = std::max(ports, nic.pci_bus());
+  return ports;
 }
 
 Mac mac_of(const VmName& vm, const v1::QemuSettings& settings, int nic) {
@@ -124,7 +129,9 @@ std::vector<std::string> addresses_of(const VmName& vm, const v1::QemuSettings& 
 
 std::set<std::string> features_needed_by(const v1::VmSpec& spec) {
   if (!hypervisor::is_real_guest(spec)) return {};
-  std::set<std::string> features{"machine:" + machine_type_of(spec.qemu()), "cpu:" + cpu_model_of(spec.qemu())};
+  std::set<std::string> features = newer_features_needed_by(spec.qemu());
+  features.insert("machine:" + machine_type_of(spec.qemu()));
+  if (spec.qemu().cpu_model() != kBestCpuModel) features.insert(cpu_model_feature(cpu_model_of(spec.qemu())));
   for (const v1::QemuNic& nic : spec.qemu().nics()) features.insert("bridge:" + nic.bridge());
   if (spec.qemu().hardware_version() > 0) features.insert(hardware_feature(spec.qemu().hardware_version()));
   return features;
@@ -142,7 +149,8 @@ std::string problem_with(const v1::VmSpec& spec) {
   for (const std::string& name : {machine_type_of(settings), cpu_model_of(settings)}) {
     if (!is_valid_name(name)) return fmt::format("\"{}\" is not a machine type or CPU model; give no options", name);
   }
-  for (const auto check : {problem_with_images, problem_with_nics, problem_with_vfio}) {
+  for (const auto check : {problem_with_images, problem_with_cpu_flags, problem_with_identity, problem_with_pci_buses,
+                           problem_with_nics, problem_with_vfio}) {
     if (std::string problem = check(settings); !problem.empty()) return problem;
   }
   return "";

@@ -19,10 +19,6 @@ std::string resource_of(const std::string& vfio_model);
 // A device's state can be loaded only into one for which this is the same.
 std::string compatibility_of(const v1::VfioModel& model);
 
-// Ends the machine type of a guest that has such devices. Controllers and agents of 0.3.0 would overlook the devices,
-// and boot the guest without them, but they place and boot no guest whose machine type they do not know.
-inline constexpr std::string_view kVfioMachine = "+vfio";
-
 uint64_t count_vfio_devices(const v1::QemuSettings& settings);
 // Empty if there is none.
 std::string problem_with_vfio(const v1::QemuSettings& settings);

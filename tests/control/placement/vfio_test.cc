@@ -68,9 +68,9 @@ TEST_F(VfioTest, AProgramThatOverlooksTheDevicesFindsNoHostForTheGuestAndWillNot
   ASSERT_EQ(create("vm", gpus(1)), "");
   v1::VmSpec stored = record("vm").spec();
   EXPECT_EQ(create("copy", stored.qemu().ShortDebugString().substr(std::size("kernel: 'k'"))), "");
-  EXPECT_EQ(record("copy").spec().qemu().machine_type(), "pc-q35-10.0+vfio");
+  EXPECT_EQ(record("copy").spec().qemu().machine_type(), "pc-q35-10.0+0.4");
   stored.mutable_qemu()->clear_vfio();
-  EXPECT_TRUE(qemu::features_needed_by(stored).contains("machine:pc-q35-10.0+vfio"));
+  EXPECT_TRUE(qemu::features_needed_by(stored).contains("machine:pc-q35-10.0+0.4"));
   EXPECT_THAT(qemu::problem_with(stored), HasSubstr("is not a machine type"));
 }
 

@@ -106,7 +106,7 @@ TEST_F(VfioAssignment, QemuGetsEveryFunctionAndMayOpenOnlyItsOwnGroups) {
   add_function("0000:01:00.1", {.group = "1"});
   host.devices[1].functions.push_back(kernel.pci_functions() / "0000:01:00.1");
   const auto spec = parse<v1::VmSpec>(
-      "memory_bytes: 1073741824 qemu { machine_type: 'pc-q35-10.0+vfio' vfio { model: 'gpu' count: 2 } }");
+      "memory_bytes: 1073741824 qemu { machine_type: 'pc-q35-10.0+0.4' vfio { model: 'gpu' count: 2 } }");
   const Assignment assignment = start("a", 2);
   const CommandLine command = command_line(spec, {.vm = VmName{"a"}}, {.vfio = &assignment}, /*incoming=*/false);
   EXPECT_THAT(command.words, Contains("pc-q35-10.0"));
