@@ -103,6 +103,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [bugs](bugs.md): each one, and what found it; and [suspicions](suspicions.md)
 - [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md), [promise-checks](promise-checks.md)
 - [emulating-a-network](emulating-a-network.md): delay, loss and tenants without netem, checked with plain TCP
+- [cloud-images](cloud-images.md): base images, UEFI, SCSI and the guest's clock, with the disks' promises kept
 - [vfio-devices](vfio-devices.md): starting guests with real devices, and giving each device to one guest
 - [the-lab](the-lab.md): KVM, NFS and real reboots with no hardware, and what Debian 13 took
 - [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped

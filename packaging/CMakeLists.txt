@@ -44,7 +44,7 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers")
 # For the agent to hold up a shutdown.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "dbus, polkitd")
 # Only the store's machines need etcd. baton-store reads its files, and so takes no other version.
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server (>= 3.4), qemu-system-x86 (>= 1:10), fence-agents, ipmitool, curl")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server (>= 3.4), qemu-system-x86 (>= 1:10), ovmf, fence-agents, ipmitool, curl")
 set(CPACK_DEBIAN_PACKAGE_BREAKS "etcd-server (<< 3.4), etcd-server (>= 3.6)")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles preinst postinst prerm)

@@ -11,7 +11,7 @@ baton_test(control_test
           overload_test.cc undecidable_test.cc work_test.cc
           placement/host_failures_test.cc placement/levels_test.cc placement/packing_test.cc placement/resources_test.cc
           placement/group_repair_test.cc placement/promised_room_test.cc placement/stalled_starts_test.cc
-          placement/storage_test.cc placement/vfio_test.cc
+          placement/cpu_test.cc placement/storage_test.cc placement/vfio_test.cc
           placement/down_vms_test.cc requests/recent_reads_test.cc
   USES baton_behaviour_checks baton_control baton_memory_store)
 # work_test.cc counts the steps from one element of a std::map or std::set to the next.

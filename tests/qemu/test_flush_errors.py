@@ -175,3 +175,14 @@ def test_a_failure_of_the_guests_own_sync_is_heard_once_and_is_never_tried_again
     assert not guest.succeeds(sync_of("vda"))
     assert guest.succeeds(sync_of("vda"))
     assert_moves(guest)
+
+
+def test_a_scsi_driver_that_repeats_a_failed_flush_cannot_hide_a_lost_write(disk, start_cluster):
+    """Linux tries six times, with no delay. So the disk's syncs go on failing."""
+    cluster = start_cluster("--images", disk.path.parent, "--hosts", 1)
+    guest = Guest(cluster, "db", "--disk", f"{disk.path.name},scsi")
+    guest.load_more_drivers("sda")
+    assert guest.succeeds(WRITE.replace("vda", "sda"))
+    disk.arm()
+    assert not guest.succeeds(sync_of("sda"))
+    assert not guest.succeeds(sync_of("sda"))

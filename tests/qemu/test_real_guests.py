@@ -280,7 +280,7 @@ def test_a_guest_that_cannot_run_is_told_why_and_harms_no_other(start_cluster, i
     refused = {
         ("--backend", "qemu"): "needs a --disk or a --kernel",
         ("--disk", "../certs"): "cannot name an image",
-        ("--disk", disk, "--cpu", "qemu64,+avx"): "give no options",
+        ("--disk", disk, "--cpu", "qemu64,level=4"): "is not a CPU flag",
         ("--disk", disk, "--count", 2): "create each by itself",
         ("--disk", disk, "--nic", "br0,mac=01:00:00:00:00:00"): "not a unicast MAC address",
         ("--disk", disk, "--nic", "a-very-long-bridge"): "15 characters at most",

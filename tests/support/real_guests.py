@@ -122,6 +122,12 @@ class Guest:
     def succeeds(self, command):
         return self.begin(command)()
 
+    def load_more_drivers(self, *devices):
+        """Those of virtio-scsi and virtio-serial. Waits for these files in /dev."""
+        self.stat()
+        await_devices = f"until (cd /dev; ls {' '.join(devices)}); do sleep 0.1; done"
+        assert self.succeeds(f"for module in /modules/*.more; do insmod $module; done; {await_devices}")
+
     def console_log(self):
         return self.cluster.dir / self.shown()["host"] / "run" / self.name / "console.log"
 

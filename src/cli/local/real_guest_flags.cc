@@ -72,10 +72,18 @@ void add_smbios(v1::QemuSettings& settings, const std::string& text) {
 }
 
 void add_nic(v1::QemuSettings& settings, const std::string& text) {
-  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits(",mac=", 1));
+  const std::vector<std::string> parts = absl::StrSplit(text, ',');
   v1::QemuNic& nic = *settings.add_nics();
-  nic.set_bridge(parts.first);
-  nic.set_mac(parts.second);
+  nic.set_bridge(parts.front());
+  for (absl::string_view option : std::span(parts).subspan(1)) {
+    if (absl::ConsumePrefix(&option, "mac=")) {
+      nic.set_mac(std::string(option));
+    } else if (uint32_t bus = 0; absl::ConsumePrefix(&option, "pci-bus=") && absl::SimpleAtoi(option, &bus)) {
+      nic.set_pci_bus(bus);
+    } else {
+      throw CLI::ValidationError("--nic", "give BRIDGE, and after commas mac=MAC or pci-bus=N");
+    }
+  }
 }
 
 void add_vfio(v1::QemuSettings& settings, const std::string& text) {
