@@ -136,6 +136,7 @@ def test_no_program_of_the_last_release_takes_a_guest_whose_settings_it_would_ov
     with command_line_of(programs_of(LAST_RELEASE)):
         cluster = start_cluster("--images", images, "--hosts", 2)
         old = Guest(cluster, "old")
+        cluster.run("vm", "create", "other", "--on", "host-1", "--memory", "8MiB")
     create = ("vm", "create", "db", "--disk", "b.raw,serial=first", "--memory", "32MiB")
     assert "+0.4" in cluster.run(*create, status=2).stderr
     upgrade_control_plane(cluster)
