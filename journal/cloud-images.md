@@ -20,8 +20,15 @@ after its spec was changed, so a base's record has a name that no VM can have; 0
 
 The firmware is an image, and not the host's package: a restart elsewhere then gets the same build as its variables came from, and QEMU's confinement is unchanged.
 
-Flash has no flush, so its file is write-through. OVMF 2022.11 made 16,023 syncs in a first boot of Debian. Write-back would have saved those, and lost a confirmed variable with the storage's power.
-QEMU rewrites the whole file when an arrived guest first runs, so a failed sync of it need not pin the guest.
+Flash has no flush, so its file is write-through. OVMF 2022.11 made 16,023 syncs in a first boot of Debian. Write-back would have saved those, and lost a confirmed variable with the host's power.
+
+The first version passed its tests, and then a stock Debian that had been moved eight times as it booted never came back from a restart. That showed two things.
+
+- **QEMU does not mark flash as dirty** (`pflash_data_write`). What the guest writes after the first pass is not sent, and the destination writes its stale copy over the file. Here nearly all of the store was lost.
+  The wrong guess was that flash is RAM like any other. Nothing makes a destination read the file again, so the attempt fails if the file has been synced since it began, which `SyncRelay` sees without asking the storage.
+- **To compact its store, OVMF programs some 800,000 bytes, one at a time**, and QEMU writes a sector for each. That happens whenever the store is full. With a sync for each it had not ended after 200 s.
+  Nearly all write what is already there, so the shim compares them with the page cache, and leaves out those writes and their syncs. An emulated boot with a compaction then took about 60 s, against 30 s under plain QEMU with write-back and no syncs, each run once on a busy machine.
+  Direct I/O went for the same reason: QEMU would read a block for each byte. The cache is never dirty, since every write is synced.
 
 A cache mode is restored through a disk's I/O ports, and OVMF's virtio 1.0 driver does not need those. So under UEFI the guest cannot change the mode (`config-wce=off`), and there is nothing to restore.
 

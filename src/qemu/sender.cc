@@ -157,7 +157,7 @@ std::string Sender::trouble() const {
   if (machine_.halts().waits_for_room(Time::clock::now())) return "the guest is paused, since its storage is full";
   if (machine_.flusher().keeps_failing()) return "QEMU cannot flush the guest's disks";
   if (pausing_ && machine_.flusher().is_overdue(Time::clock::now())) return "a flush of the guest's disks does not end";
-  if (!machine_.disks().scsi_cache_trouble().empty()) return machine_.disks().scsi_cache_trouble();
+  if (std::string unsent = unsent_.trouble(); !unsent.empty()) return unsent;
   if (!images_.trouble.empty()) return images_.trouble;
   if (!pages_trouble_.empty()) return pages_trouble_;
   if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
@@ -170,13 +170,12 @@ std::string Sender::trouble() const {
 std::string Sender::remedy() const {
   if (machine_.has_corrupt_disk()) return "stop the guest, and repair the image with qemu-img check";
   if (machine_.syncs().owes_error())
-    return "check the storage; the guest can move once its next sync of that disk has failed, or if that is a SCSI "
-           "disk, once it is stopped and started";
+    return "check the storage; the guest can move once its next sync of that disk has failed, or for a SCSI disk or "
+           "UEFI's variables, once it is stopped and started";
   if (machine_.halts().waits_for_room(Time::clock::now())) return "";
   if (machine_.flusher().keeps_failing())
     return "check the storage, and stop and start the guest if its own syncs keep failing";
-  if (!machine_.disks().scsi_cache_trouble().empty())
-    return "turn that cache on in the guest, or stop the guest and give the disk ,writethrough";
+  if (!unsent_.remedy().empty()) return unsent_.remedy();
   return images_.remedy;
 }
 
@@ -188,7 +187,7 @@ void Sender::open(uint64_t attempt, const vm::BeginPrecopy& begin) {
 void Sender::start_streams() {
   images_ = {};
   name_check_.emplace(machine_.images());
-  machine_.look_at_scsi_caches();
+  unsent_.on_attempt();
   stream_.emplace(shared_);
   // The destination begins once the source has ended, and is taken to be as fast.
   time_to_compare_ = 2 * MemoryDigest::time_for(machine_.memory_to_compare(), machine_.spec().memory_bytes());
@@ -383,7 +382,7 @@ void Sender::fill_window(uint64_t limit) {
 
 void Sender::save() {
   machine_.history().on_switchover();
-  machine_.look_at_scsi_caches();
+  unsent_.on_switchover();
   if (machine_.memory_to_compare() >= 0 || (pages_ && std::string_view(machine_.accelerator()) == kKvm)) {
     fetch_registers(machine_.monitor());
   }
@@ -402,7 +401,7 @@ void Sender::continue_switchover() {
 
 std::optional<vm::Stopped> Sender::saved() {
   if (!has_qemu_ended() || !pages_trouble_.empty() || machine_.migration() != "completed") return std::nullopt;
-  if (!machine_.disks().scsi_cache_trouble().empty()) return std::nullopt;
+  if (!unsent_.trouble().empty()) return std::nullopt;
   const std::optional<uint64_t> memory =
       memory_digest_.advance(machine_.memory_to_compare(), machine_.spec().memory_bytes());
   if (!memory) return std::nullopt;

@@ -13,6 +13,7 @@
 #include "hypervisor/handover/backend.h"
 #include "qemu/comparison/memory_digest.h"
 #include "qemu/dirty_estimate.h"
+#include "qemu/hardware/unsent_state.h"
 #include "qemu/machine/machine.h"
 #include "qemu/name_check.h"
 #include "qemu/pages/leaving_pages.h"
@@ -86,6 +87,7 @@ class Sender final : public handover::Sender {
   vm::DeviceStatus& report();
 
   Machine& machine_;
+  UnsentState unsent_{machine_.disks(), machine_.syncs(), machine_.monitor()};
   const hypervisor::SharedLayout& shared_;
   std::optional<Stream> stream_;
   Mode mode_ = Mode::kIdle;

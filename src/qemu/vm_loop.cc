@@ -102,7 +102,7 @@ bool VmLoop::serve_agent() {
   for (vm::Command command; agent_.take(command);) {
     if (command.has_die()) std::raise(SIGKILL);
     if (command.has_ping()) claim_watch_.rest(now());
-    if (command.has_inspect() && sender_ && !inspection_) inspection_.emplace(machine_->images());
+    if (command.has_inspect() && sender_ && !inspection_) inspect();
     // The answer waits for QEMU's; see starting().
     if (command.has_ping() && receiver_) machine_->monitor().post({.name = "query-status"});
     if (command.has_stand_down() && sender_) machine_->stop_insisting();
@@ -141,6 +141,18 @@ void VmLoop::ping_qemu(const vm::Command& ping) {
   };
   machine_->halts().read_firmware_log(machine_->monitor());
   machine_->monitor().post({.name = "query-status", .on_return = on_return});
+}
+
+void VmLoop::inspect() {
+  if (std::exchange(asking_about_caches_, true)) return;
+  ask_about_scsi_caches(machine_->disks(), machine_->monitor(), [this](const std::string& trouble) {
+    asking_about_caches_ = false;
+    if (trouble.empty()) return void(inspection_.emplace(machine_->images()));
+    vm::Event event;
+    event.set_inspected(trouble);
+    event.set_remedy(kRemedyForScsiCache);
+    agent_.tell(event);
+  });
 }
 
 // It makes the check with which each attempt begins. Trouble with no remedy is the storage's, and may pass.

@@ -38,6 +38,7 @@ class VmLoop final : private handover::Backend {
   bool serve_agent();
   void follow_claim();
   void ping_qemu(const vm::Command& ping);
+  void inspect();
   void answer_inspection();
   void make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised, bool incoming);
   void make_senders();
@@ -67,6 +68,7 @@ class VmLoop final : private handover::Backend {
   handover::Handover handover_{*this};
   ClaimWatch claim_watch_{arguments_.image_dir.parent_path(), arguments_.vm};
   bool in_pause_ = false;
+  bool asking_about_caches_ = false;
   bool pinging_qemu_ = false;
   Time release_window_at_ = kNever;
 };

@@ -1,5 +1,6 @@
 """What a cloud image finds of its machine is the same after a move and after a restart elsewhere."""
 
+import contextlib
 import re
 import shutil
 import time
@@ -8,12 +9,13 @@ from pathlib import Path
 
 import pytest
 from support.cluster import eventually
-from support.real_guests import PATIENT, Guest, fill_with_images, give_test_points, held, own_network, qemu_img
+from support.real_guests import PATIENT, Guest, fill_with_images, own_network, qemu_img
 from support.releases import LAST_RELEASE, needs_release, programs_of
 from support.upgrade import command_line_of, upgrade_control_plane, upgrade_host
 
 OVMF = Path("/usr/share/OVMF")
 UUID = "5f0c2a1e-8b1d-4c3a-9e57-0123456789ab"
+UEFI = ("--uefi", "ovmf.fd,vars=db.vars", "--memory", "128MiB", "--on", "host-0")
 # As much of qemu-guest-agent as Baton uses.
 AGENT = r"""a() { while read -r l; do case $l in
 *get-time*) echo "{\"return\":$(date +%s)999999999,\"id\":${l##*\"id\":}";;
@@ -34,6 +36,19 @@ def restart_elsewhere(cluster, vm):
     cluster.run("vm", "stop", vm, "--force")
     cluster.run("migrate", vm, *PATIENT)
     cluster.run("vm", "start", vm)
+
+
+@contextlib.contextmanager
+def copying(cluster, vm):
+    """Yields while a migration from host-0 is well into its first pass, and cannot end."""
+    cluster.run("host", "set", "host-0", "--cap", "4Mbit/s")
+    name = cluster.json("migrate", vm, "--no-wait", *PATIENT)["name"]
+    sent = lambda: int(
+        cluster.json("migration", "show", name).get("progress", {}).get("tally", {}).get("sent_bytes", 0)
+    )
+    eventually(lambda: sent() > 2**20, "the copy to be under way")
+    yield name
+    cluster.run("host", "set", "host-0", "--cap", 0)
 
 
 def test_a_guest_keeps_its_identity_its_cpu_and_its_disks(images, start_cluster):
@@ -69,14 +84,14 @@ def test_a_guest_keeps_its_identity_its_cpu_and_its_disks(images, start_cluster)
 
 def test_a_guest_stays_while_it_has_a_scsi_disks_cache_off_unless_that_began_so(images, start_cluster):
     cluster = start_cluster("--images", images, "--hosts", 2)
-    give_test_points(cluster, "host-0")
     guest = Guest(cluster, "db", "--disk", "a.qcow2,scsi", "--disk", "b.raw,scsi,writethrough")
     guest.load_more_drivers("sda", "sdb")
     boot, cache_of = guest.stat().boot, "/sys/class/scsi_disk/0:0:0:{}/cache_type".format
-    with held(cluster, "db", "host-1", "host-0", "precopy") as migration:
+    with copying(cluster, "db") as migration:
         assert guest.succeeds(f"echo write through > {cache_of(0)}")
     failure = cluster.await_state("migration", migration, "FAILED", "COMPLETED").get("failure", {})
     assert "write cache of SCSI disk a.qcow2" in failure.get("detail", "")
+    assert "SCSI disk a.qcow2" in cluster.run("drain", "host-0", "--dry-run", *PATIENT, status=1).stdout
     assert guest.succeeds(f"echo write back > {cache_of(0)}")
     cluster.run("migrate", "db", *PATIENT)
     assert guest.succeeds(f"echo 1 > /sys/class/scsi_disk/0:0:0:1/device/rescan; grep -q through {cache_of(1)}")
@@ -95,40 +110,65 @@ def test_a_guests_clock_is_set_after_a_long_pause(images, start_cluster):
     eventually(lambda: guest.succeeds(f"[ $(date +%s) -ge {moved_at} ]"), "the clock to be set")
 
 
-def in_uefi_shell(guest, command, answer):
-    """Returns what matches the answer. Keys are dropped until the shell has started."""
-    seen = lambda: re.sub(r"\x1b\[[0-9;=]*[A-Za-z]", "", guest.console_log().read_text(errors="replace"))
+def await_on_console(guest, text):
+    def seen():
+        return re.sub(r"\x1b\[[0-9;=]*[A-Za-z]", "", guest.console_log().read_text(errors="replace"))
+
+    eventually(lambda: re.search(text, seen()), text)
+
+
+def in_shell(guest, command):
     tag = uuid.uuid4().hex[:8]
-    guest.cluster.run("vm", "console", guest.name, input=f"echo {tag}\r")
-    eventually(lambda: seen().count(tag) >= 2, "the shell")
-    guest.cluster.run("vm", "console", guest.name, input=f"{command}\r")
-    return eventually(lambda: re.search(answer, seen().rpartition(tag)[2]), command)[0]
+    guest.cluster.run("vm", "console", guest.name, input=f"{command} #{tag}\r")
+    await_on_console(guest, f"{tag}(?s:.*)Shell>")
 
 
-def boot_to_uefi_shell(guest, start):
-    start()
-    eventually(lambda: "startup.nsh" in guest.console_log().read_text(errors="replace"), "the firmware")
-    guest.cluster.run("vm", "console", guest.name, input="\r")
-    eventually(lambda: "Shell>" in guest.console_log().read_text(errors="replace"), "the prompt")
+def set_variable(guest, name):
+    in_shell(guest, f"setvar {name} -guid {UUID} -nv -bs =2a")
 
 
-def test_uefis_variables_outlast_a_move_within_the_firmware_and_a_cut_of_power(images, start_cluster):
+@pytest.fixture
+def in_uefi_shell(images, start_cluster):
+    """With nothing to boot, OVMF starts its shell."""
     shutil.copy(OVMF / "OVMF_CODE_4M.fd", images / "ovmf.fd")
     shutil.copy(OVMF / "OVMF_VARS_4M.fd", images / "db.vars")
     cluster = start_cluster("--images", images, "--hosts", 2)
-    flags = ("--uefi", "ovmf.fd,vars=db.vars", "--memory", "128MiB", "--on", "host-0")
+    cluster.run("vm", "create", "db", "--disk", "b.raw", *UEFI)
     guest = Guest.existing(cluster, "db")
-    boot_to_uefi_shell(guest, lambda: cluster.run("vm", "create", "db", "--disk", "b.raw", *flags))
-    set_variable = lambda name: in_uefi_shell(guest, f"setvar {name} -guid {UUID} -nv -bs =2a", "Shell>(?s:.*)Shell>")
-    set_variable("Before")
+    await_on_console(guest, "startup.nsh")
+    cluster.run("vm", "console", "db", input="\r")
+    await_on_console(guest, "Shell>")
+    return guest
+
+
+def test_uefis_variables_outlast_a_move_in_which_they_change_and_a_cut_of_power(images, in_uefi_shell):
+    guest = in_uefi_shell
+    cluster = guest.cluster
+    set_variable(guest, "Before")
     cluster.run("drain", "host-0", "--dry-run", *PATIENT)
-    cluster.run("migrate", "db", *PATIENT)
-    set_variable("After")
+    with copying(cluster, "db") as migration:
+        set_variable(guest, "During")
+    cluster.await_state("migration", migration, "COMPLETED")
+    set_variable(guest, "After")
     cluster.run("vm", "stop", "db", "--force")
-    for name in ("Before", "After"):
-        assert name.encode("utf-16-le") in (images / "db.vars").read_bytes()
-    cluster.run("vm", "create", "thief", "--disk", "a.qcow2", *flags, "--no-wait")
+    stored = (images / "db.vars").read_bytes()
+    assert [name for name in ("Before", "During", "After") if name.encode("utf-16-le") not in stored] == []
+    cluster.run("vm", "create", "thief", "--disk", "a.qcow2", *UEFI, "--no-wait")
     assert "belongs to VM db" in cluster.await_state("vm", "thief", "FAILED", "RUNNING").get("waiting_for", "")
+
+
+def test_a_byte_of_flash_that_is_programmed_as_it_is_costs_the_storage_nothing(images, in_uefi_shell):
+    """OVMF does that half a million times to compact its store."""
+    variables, offset = images / "db.vars", 0x30000
+
+    def program(value):
+        before = variables.stat().st_mtime_ns
+        for byte in (0x10, value, 0xFF):
+            in_shell(in_uefi_shell, f"mm {0xFFC00000 + offset:x} {byte:x} -w 1 -n")
+        return variables.stat().st_mtime_ns != before, variables.read_bytes()[offset]
+
+    assert program(0xFF) == (False, 0xFF)
+    assert program(0x2A) == (True, 0x2A)
 
 
 @needs_release(LAST_RELEASE)

@@ -39,6 +39,7 @@ struct SyncRelay::File {
   // Since the start of the last sync that succeeded.
   bool is_written = true;
   bool is_syncing = false;
+  uint64_t calls = 0;
   std::vector<uint64_t> waiting;
   // The rule applies.
   bool is_failing = false;
@@ -86,6 +87,7 @@ void SyncRelay::Shared::on_call(const seccomp_notif& call) {
   Lock lock(mutex);
   const std::shared_ptr<File> file = file_of(call, lock);
   if (!file) return answer(call.id, EIO);
+  ++file->calls;
   file->waiting.push_back(call.id);
   if (std::exchange(file->is_syncing, true)) return;
   while (!file->waiting.empty()) {
@@ -217,6 +219,13 @@ void SyncRelay::on_heard(const FileId& file) {
 bool SyncRelay::owes_error() const {
   const Shared::Lock lock(shared_->mutex);
   return std::ranges::any_of(shared_->files, [](const std::shared_ptr<File>& file) { return file->is_failing; });
+}
+
+uint64_t SyncRelay::calls_on(const FileId& file) const {
+  const Shared::Lock lock(shared_->mutex);
+  uint64_t calls = 0;
+  for (const std::shared_ptr<File>& each : shared_->files) calls += each->id == file ? each->calls : 0;
+  return calls;
 }
 
 uint64_t SyncRelay::calls() const {

@@ -46,6 +46,7 @@ class SyncRelay {
   bool owes_error() const;
   // How many calls there have been.
   uint64_t calls() const;
+  uint64_t calls_on(const FileId& file) const;
 
  private:
   const std::shared_ptr<Shared> shared_;

@@ -21,12 +21,12 @@ std::string scsi_device(const v1::QemuDisk& disk, int unit) {
                      disk.serial().empty() ? fmt::format("drive-scsi0-0-0-{}", unit) : disk.serial());
 }
 
-// A guest cannot flush flash, so each write is synced. Only -drive can ask for that.
+// A guest cannot flush flash, so each write is synced. Only -drive can ask for that. The page cache is used, since with
+// direct I/O QEMU may have to read a block for each byte that it writes.
 void add_variables(CommandLine& command, const Disks::Disk& disk) {
-  command.add("-drive", fmt::format("if=pflash,unit=1,driver=raw,node-name={},file.driver=file,file.filename={},"
-                                    "cache.writeback=off,cache.direct={}",
-                                    disk.node(), disk.options.at("file").at("filename").get<std::string>(),
-                                    disk.options.at("cache").at("direct") ? "on" : "off"));
+  command.add("-drive", fmt::format("if=pflash,unit=1,driver=raw,cache=writethrough,node-name={},file.driver=file,"
+                                    "file.filename={}",
+                                    disk.node(), disk.options.at("file").at("filename").get<std::string>()));
 }
 
 }  // namespace

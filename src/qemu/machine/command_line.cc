@@ -9,6 +9,7 @@
 #include "qemu/settings/identity.h"
 #include "qemu/settings/settings.h"
 #include "qemu/settings/vfio.h"
+#include "qemu/shim/flash.h"
 
 namespace baton::qemu {
 namespace {
@@ -35,6 +36,8 @@ void add_images(CommandLine& command, const v1::QemuSettings& settings, std::spa
     if (image.use == ImageFile::Use::kKernel) command.add("-kernel", path);
     if (image.use == ImageFile::Use::kInitrd) command.add("-initrd", path);
     if (image.use == ImageFile::Use::kFirmware) add_uefi(command, settings.uefi(), path);
+    if (image.use == ImageFile::Use::kUefiVariables)
+      command.environment[kFlashVariable] = std::to_string(image.descriptor.get());
   }
   if (!settings.kernel().empty()) command.add("-append", settings.command_line());
 }

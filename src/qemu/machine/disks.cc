@@ -50,26 +50,6 @@ Disks::Disks(std::span<const ImageFile> images, const v1::QemuSettings& settings
   }
 }
 
-void Disks::look_at_scsi_caches(Monitor& monitor) {
-  const auto begins_cached = [](const Disk& disk) {
-    return disk.kind == Kind::kScsi && disk.is_written() && !disk.settings.write_through();
-  };
-  if (std::ranges::none_of(disks_, begins_cached)) return;
-  scsi_cache_trouble_.clear();
-  const auto on_return = [this, begins_cached](const nlohmann::json& devices) {
-    for (const nlohmann::json& device : devices) {
-      const nlohmann::json medium = device.value("inserted", nlohmann::json::object());
-      const auto disk = std::ranges::find(disks_, medium.value("node-name", ""), &Disk::node);
-      if (disk != disks_.end() && begins_cached(*disk) && !medium.at("cache").at("writeback"))
-        scsi_cache_trouble_ = "the guest has turned off the write cache of SCSI disk " + disk->image;
-    }
-  };
-  const auto on_error = [this](const std::string& why) {
-    scsi_cache_trouble_ = "QEMU cannot say whether the write caches of the guest's SCSI disks are on: " + why;
-  };
-  monitor.post({.name = "query-block", .on_return = on_return, .on_error = on_error});
-}
-
 void Disks::check(Monitor& monitor, const Done& done) {
   const auto on_status = [this](const nlohmann::json& status) {
     migration_is_ending_ = status.at("status") == "finish-migrate";

@@ -55,17 +55,10 @@ class Disks {
   // requests in flight to do that.
   void start_exports(Monitor& monitor, const hypervisor::RunFolder& folder) const;
 
-  // QEMU's stream does not say that a guest has turned a SCSI disk's write cache off, and nothing can do that on the
-  // destination. The guest would send no flushes there, so it must not move. This asks, if it has such a disk.
-  void look_at_scsi_caches(Monitor& monitor);
-  // Why it must not, once the monitor has answered. Otherwise empty.
-  const std::string& scsi_cache_trouble() const { return scsi_cache_trouble_; }
-
  private:
   void replace(Monitor& monitor, Disk& disk, const Done& done);
 
   std::vector<Disk> disks_;
-  std::string scsi_cache_trouble_;
   bool suspected_ = false;
   // As of the latest check: the migration's thread may yet deactivate or activate the nodes.
   bool migration_is_ending_ = false;

@@ -34,11 +34,6 @@ void HeardErrors::on_counts(const nlohmann::json& devices, Time asked_at) {
     if (found == disks_.all().end()) continue;
     // Its driver repeats a command that has failed, and tells nobody if that succeeds. So its syncs go on failing.
     if (found->kind == Disks::Kind::kScsi) continue;
-    // The guest cannot be told. QEMU has all of its contents in memory, and a destination writes them out again.
-    if (found->kind == Disks::Kind::kFlash) {
-      relay_.on_heard(found->file);
-      continue;
-    }
     const size_t disk = found - disks_.all().begin();
     const nlohmann::json& stats = device.at("stats");
     const Counts now{stats.at("failed_flush_operations"), stats.at("failed_wr_operations")};

@@ -46,7 +46,6 @@ class Machine {
   ShimLink& shim() { return shim_; }
   const Images& images() const { return images_; }
   const Disks& disks() const { return disks_; }
-  void look_at_scsi_caches() { disks_.look_at_scsi_caches(monitor_); }
   const SyncRelay& syncs() const { return syncs_; }
   Flusher& flusher() { return flusher_; }
   HaltWatch& halts() { return halts_; }

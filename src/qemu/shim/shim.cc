@@ -6,7 +6,6 @@
 // order. From the second the migration's thread takes a permit after each pass, which is how it is parked.
 //
 // It also makes a used-up quota pause the guest, as a full disk does.
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
@@ -22,20 +21,12 @@
 #include <cstring>
 #include <span>
 
+#include "qemu/shim/flash.h"
 #include "qemu/shim/frames.h"
-
-#define EXPORTED extern "C" __attribute__((visibility("default")))
+#include "qemu/shim/interposing.h"
 
 namespace baton::qemu {
 namespace {
-
-// The definition that this library's hides.
-template <auto function>
-auto hidden(const char* name) {
-  static std::atomic<void*> found = nullptr;
-  if (!found) found = ::dlsym(RTLD_NEXT, name);
-  return reinterpret_cast<decltype(function)>(found.load());
-}
 
 struct FileId {
   dev_t device = 0;
@@ -265,6 +256,7 @@ EXPORTED int fallocate(int fd, int mode, off_t offset, off_t length) {
 }
 
 EXPORTED ssize_t pwrite64(int fd, const void* bytes, size_t size, off64_t offset) {
+  if (leaves_flash_as_it_is(fd, bytes, size, offset)) return static_cast<ssize_t>(size);
   return with_quota_as_full_disk(hidden<::pwrite64>("pwrite64")(fd, bytes, size, offset));
 }
 
