@@ -36,7 +36,7 @@ baton_library(baton_qemu
           sender.cc vm_loop.cc whole_vm.cc
           claims/claim_watch.cc comparison/incoming_socket.cc comparison/memory_digest.cc comparison/verdict.cc
           disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/formats.cc disk/sync_relay.cc
-          hardware/clock_setter.cc hardware/disk_devices.cc hardware/pci.cc hardware/unsent_state.cc
+          hardware/clock_setter.cc machine/disk_devices.cc hardware/pci.cc unsent_state.cc
           machine/command_line.cc machine/console.cc machine/disks.cc machine/halt_watch.cc
           machine/heard_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc

@@ -13,12 +13,12 @@
 #include "hypervisor/handover/backend.h"
 #include "qemu/comparison/memory_digest.h"
 #include "qemu/dirty_estimate.h"
-#include "qemu/hardware/unsent_state.h"
 #include "qemu/machine/machine.h"
 #include "qemu/name_check.h"
 #include "qemu/pages/leaving_pages.h"
 #include "qemu/pause_cost.h"
 #include "qemu/stream.h"
+#include "qemu/unsent_state.h"
 
 namespace baton::qemu {
 

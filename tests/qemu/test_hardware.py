@@ -158,7 +158,7 @@ def test_uefis_variables_outlast_a_move_in_which_they_change_and_a_cut_of_power(
 
 
 def test_a_byte_of_flash_that_is_programmed_as_it_is_costs_the_storage_nothing(images, in_uefi_shell):
-    """OVMF does that half a million times to compact its store."""
+    """OVMF does that some 800,000 times to compact its store."""
     variables, offset = images / "db.vars", 0x30000
 
     def program(value):

@@ -3,8 +3,8 @@
 
 #include <fmt/core.h>
 
-#include "qemu/hardware/disk_devices.h"
 #include "qemu/hardware/pci.h"
+#include "qemu/machine/disk_devices.h"
 #include "qemu/machine/halt_watch.h"
 #include "qemu/settings/identity.h"
 #include "qemu/settings/settings.h"

@@ -1,5 +1,5 @@
 // SCSI disks have the addresses and ids that libvirt gives them, so a guest that comes from there keeps their names.
-#include "qemu/hardware/disk_devices.h"
+#include "qemu/machine/disk_devices.h"
 
 #include <fmt/core.h>
 

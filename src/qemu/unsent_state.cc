@@ -1,5 +1,5 @@
 // A guest with neither kind of disk costs QEMU no question.
-#include "qemu/hardware/unsent_state.h"
+#include "qemu/unsent_state.h"
 
 namespace baton::qemu {
 namespace {
