@@ -43,7 +43,7 @@ void UnsentState::look_at_caches() {
 
 uint64_t UnsentState::changes_to_flash() const {
   const auto flash = std::ranges::find(disks_.all(), Disks::Kind::kFlash, &Disks::Disk::kind);
-  return flash == disks_.all().end() ? 0 : syncs_.calls_on(flash->file);
+  return flash == disks_.all().end() ? 0 : syncs_.syncs_with_writes(flash->file);
 }
 
 std::string UnsentState::trouble() const {

@@ -79,6 +79,8 @@ class Api {
   void delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply);
   void stop_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply);
   void start_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply);
+  void open_console(const Caller& caller, v1::ChangeRequest request, Reply<v1::ConsoleSession> reply);
+  void use_console(const Caller& caller, v1::UseConsoleRequest request, Reply<v1::UseConsoleResponse> reply);
   void restart_vm(const Caller& caller, v1::RestartVmRequest request, Reply<v1::Vm> reply);
   void adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);
   void end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);
@@ -107,6 +109,7 @@ class Api {
   void get_rollout(v1::GetRequest request, Reply<v1::Rollout> reply);
   void list_rollouts(v1::Page page, Reply<v1::ListRolloutsResponse> reply);
   void list_rollout_hosts(v1::ListRolloutHostsRequest request, Reply<v1::ListRolloutHostsResponse> reply);
+  void update_rollout(const Caller& caller, v1::UpdateRolloutRequest request, Reply<v1::Rollout> reply);
   void pause_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply);
   void resume_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply);
   void cancel_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply);

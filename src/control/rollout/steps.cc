@@ -1,6 +1,8 @@
 // Each is a compare-and-swap on what the mirror holds.
 #include "control/rollout/steps.h"
 
+#include <fmt/core.h>
+
 #include "control/state/keys.h"
 
 namespace baton::control {
@@ -18,6 +20,7 @@ void put_step(store::Transaction& transaction, const Rollout& rollout, const std
   const RolloutStep& last = rollout.step(host);
   cluster::RolloutStepRecord next = step;
   if (next.tenants_due_at().empty()) *next.mutable_tenants_due_at() = last.record.tenants_due_at();
+  next.set_retries(std::max(next.retries(), last.record.retries()));
   swap_in(transaction, step_key(rollout, host), last.revision, next);
 }
 
@@ -63,9 +66,16 @@ cluster::RolloutRecord last_record(const Rollout& rollout, v1::Rollout::State st
   return record;
 }
 
+std::string new_lease(Context& context) {
+  return fmt::format("{:016x}", context.new_id());
+}
+
 Duration lease_left(const RolloutStep& step, const ClusterClock& clock) {
   if (step.record.state() != v1::RolloutHost::READY) return {};
-  return std::max<Duration>(from_ms(step.record.lease_ms()) - clock.since(step.record.renewed_at()), 0s);
+  // The controller that renewed it may have had a late estimate of the cluster time. Nothing bounds how late.
+  Duration age = clock.since(step.record.renewed_at());
+  if (step.record.work() != v1::WORK_HAS_ENDED) age = std::min(age, clock.since(step.seen_at));
+  return std::max<Duration>(from_ms(step.record.lease_ms()) - age, 0s);
 }
 
 bool may_outlast_lease(const RolloutStep& step) {

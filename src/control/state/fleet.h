@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -229,6 +230,9 @@ class Fleet : public store::Store::Follower {
   // By the order of a moment, so oldest first.
   using Timeline = std::set<std::pair<uint64_t, std::string>>;
 
+  // The controller's monotonic clock.
+  std::function<Time()> local_now = [] { return Time{}; };
+
   void add_listener(Listener& listener) { listeners_.push_back(&listener); }
 
   // Before the first entry.
@@ -291,7 +295,8 @@ class Fleet : public store::Store::Follower {
   Rate host_cap(const Host& host) const;
   Rate uplink_capacity(const std::string& rack) const;
   Rate rack_cap(const std::string& rack) const;
-  static Rate drain_cap(const Drain& drain);
+  // Its own, or its part of its rollout's.
+  Rate drain_cap(const Drain& drain) const;
   const BandwidthTable& links() const { return links_; }
   const BandwidthTable& uplinks() const { return uplinks_; }
 

@@ -39,7 +39,7 @@ struct SyncRelay::File {
   // Since the start of the last sync that succeeded.
   bool is_written = true;
   bool is_syncing = false;
-  uint64_t calls = 0;
+  uint64_t syncs_with_writes = 0;
   std::vector<uint64_t> waiting;
   // The rule applies.
   bool is_failing = false;
@@ -87,7 +87,6 @@ void SyncRelay::Shared::on_call(const seccomp_notif& call) {
   Lock lock(mutex);
   const std::shared_ptr<File> file = file_of(call, lock);
   if (!file) return answer(call.id, EIO);
-  ++file->calls;
   file->waiting.push_back(call.id);
   if (std::exchange(file->is_syncing, true)) return;
   while (!file->waiting.empty()) {
@@ -135,6 +134,7 @@ std::shared_ptr<SyncRelay::File> SyncRelay::Shared::file_of(const seccomp_notif&
 bool SyncRelay::Shared::sync(File& file, Lock& lock) {
   note_writes();
   const bool was_written = std::exchange(file.is_written, file.watch < 0);
+  if (was_written) ++file.syncs_with_writes;
   lock.unlock();
   const int error = ::fdatasync(file.descriptor.get()) == 0 ? 0 : errno;
   if (error != 0) log::warning("sync_failed", {{"detail", std::strerror(error)}});
@@ -221,11 +221,11 @@ bool SyncRelay::owes_error() const {
   return std::ranges::any_of(shared_->files, [](const std::shared_ptr<File>& file) { return file->is_failing; });
 }
 
-uint64_t SyncRelay::calls_on(const FileId& file) const {
+uint64_t SyncRelay::syncs_with_writes(const FileId& file) const {
   const Shared::Lock lock(shared_->mutex);
-  uint64_t calls = 0;
-  for (const std::shared_ptr<File>& each : shared_->files) calls += each->id == file ? each->calls : 0;
-  return calls;
+  uint64_t syncs = 0;
+  for (const std::shared_ptr<File>& each : shared_->files) syncs += each->id == file ? each->syncs_with_writes : 0;
+  return syncs;
 }
 
 uint64_t SyncRelay::calls() const {

@@ -1,5 +1,5 @@
 // Goes by the features that hosts have reported.
-#include "control/api/new_guests.h"
+#include "control/guests/new_guests.h"
 
 #include <algorithm>
 #include <ranges>
