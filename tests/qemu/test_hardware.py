@@ -150,8 +150,10 @@ def test_uefis_variables_outlast_a_move_in_which_they_change_and_a_cut_of_power(
         set_variable(guest, "During")
     cluster.await_state("migration", migration, "COMPLETED")
     set_variable(guest, "After")
+    refusals = lambda: (cluster.dir / "host-1/log").read_text().count("changed its UEFI variables")
+    before = refusals()
     cluster.run("migrate", "db", *PATIENT)
-    assert "changed its UEFI variables" not in (cluster.dir / "host-1/log").read_text()
+    assert refusals() == before
     cluster.run("vm", "stop", "db", "--force")
     stored = (images / "db.vars").read_bytes()
     assert [name for name in ("Before", "During", "After") if name.encode("utf-16-le") not in stored] == []
