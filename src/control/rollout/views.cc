@@ -116,6 +116,8 @@ std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& vie
     return "an operator to find out why the VMs of most of its latest hosts failed to move, and resume it";
   if (view.state() == v1::Rollout::HALTED) return "an operator to look at the failed hosts, and resume it";
   if (view.state() == v1::Rollout::PAUSED) return "an operator to resume it";
+  if (view.limits().max_hosts() == 0 && rollout.places_taken() == 0)
+    return fmt::format("a share of the zone's limit, which `baton rollout work {}` or `tend` passes on", rollout.name);
   const NextWork next = stuck.empty() ? next_work(rollout, view.limits(), context, spare_room) : NextWork{};
   view.set_awaits_tenants(!next.tenants.empty());
   // Its step will say when that was, but only once the host has been begun.

@@ -42,6 +42,14 @@ TEST_F(DrainLimitsTest, AHigherLimitStartsMoreAndALowerOneCancelsNone) {
   }
 }
 
+TEST_F(DrainLimitsTest, ACellsPartIsFoundByTheZonesIdAndSaysWhatItWaitsFor) {
+  start(zone(0));
+  EXPECT_THAT(call(&Api::list_drains, "zone_id: 'other'")->drains(), IsEmpty());
+  const auto found = call(&Api::list_drains, "zone_id: 'z'").value();
+  ASSERT_THAT(found.drains(), SizeIs(1));
+  EXPECT_THAT(found.drains(0).waiting_for(), testing::HasSubstr("baton drain watch z"));
+}
+
 TEST_F(DrainLimitsTest, ACellWithNoShareStartsNoMigration) {
   start("limits { at_once: true }" + zone(0));
   EXPECT_THAT(open_attempts(), IsEmpty());

@@ -24,7 +24,8 @@ class Attempt:
 
 
 class Tracker:
-    def __init__(self, history_path, offset=0):
+    def __init__(self, history_path, offset=0, plan=None):
+        self._plan = plan
         self._tail = Tail(history_path, ("run", "stop", "attempt", "attempt_over"), offset)
         self._attempts = {}
         # For each VM, the host that last began to run it.
@@ -41,6 +42,8 @@ class Tracker:
 
     def catch_up(self):
         for event in self._tail.read():
+            if self._plan:
+                self._plan.qualify(event)
             getattr(self, f"_on_{event['ev']}")(event)
 
     def migrating_hosts(self):
