@@ -39,6 +39,7 @@ class VmLoop final : private handover::Backend {
   bool serve_agent();
   void follow_claim();
   void ping_qemu(const vm::Command& ping);
+  void inspect();
   void answer_inspection();
   void tell_mark();
   void answer_console();
@@ -71,6 +72,7 @@ class VmLoop final : private handover::Backend {
   handover::Handover handover_{*this};
   ClaimWatch claim_watch_{arguments_.image_dir.parent_path(), arguments_.vm};
   bool in_pause_ = false;
+  bool asking_about_caches_ = false;
   bool pinging_qemu_ = false;
   Time release_window_at_ = kNever;
 };
