@@ -15,7 +15,7 @@ def test_one_command_empties_hosts_of_every_cell_one_vm_at_a_time(zone):
     command = ("drain", "host-0", "host-1", "--parallel", 1, "--pause-budget", "10s")
     assert zone.run(*command, "--dry-run").stdout.count("3 of 3 VMs") == 2
     drain = zone.json(*command)
-    assert drain["finished"]
+    assert drain["finished"] and zone.run("drain", "list").stdout.count(drain["name"]) == 2
     moves = zone.items("migration", "list", "--drain", drain["name"])
     spans = sorted((int(each["created_at"]), int(each["finished_at"]), each["cell"]) for each in moves)
     assert len(spans) == 6
@@ -30,9 +30,7 @@ def test_a_finished_cell_gives_its_share_away_and_the_limits_can_be_changed(zone
     limits = ("--parallel", 4, "--at-once", "--cap", "800Mbit/s", "--deadline", "1h", "--pause-budget", "10s")
     name = zone.json("drain", "host-0", "host-1", *limits, "--no-wait")["name"]
     with zone.background("drain", "watch", name):
-        eventually(
-            lambda: zone.items("drain", "show", name)[0]["vms_total"] and sorted(shares(zone, name)) == [0, 4], "it"
-        )
+        eventually(lambda: shares(zone, name) == [0, 4], "the slow cell to have every place")
 
         def slow_part():
             return next(part for part in zone.items("drain", "show", name) if part["cell"] == "cell-1")

@@ -275,6 +275,10 @@ std::string version_of(const v1::HostSpec& spec) {
   return spec.version().empty() ? "unknown" : spec.version() + "+" + spec.commit();
 }
 
+std::string name_of(const v1::Drain& drain) {
+  return drain.has_zone() ? fmt::format("{} (of {})", drain.name(), drain.zone().id()) : drain.name();
+}
+
 }  // namespace
 
 std::string moment(uint64_t ms) {
@@ -375,7 +379,7 @@ std::string table(std::span<const v1::Migration> migrations) {
 std::string table(std::span<const v1::Drain> drains) {
   Table table({"NAME", "STATE", "HOSTS", "DONE", "MOVED", "MOVING", "BLOCKED", "MOST-LOST", "LEFT", "STARTED"});
   for (const v1::Drain& drain : drains) {
-    table.add({drain.name(), word(drain.state()), selected(drain.selector()), done_of(drain),
+    table.add({name_of(drain), word(drain.state()), selected(drain.selector()), done_of(drain),
                fmt::format("{}/{}", drain.vms_moved(), drain.vms_total()), to_string(drain.vms_moving()),
                to_string(drain.vms_blocked()), span_us(drain.most_guest_loss_us()), time_left(drain),
                moment(drain.created_at())});
@@ -507,7 +511,7 @@ std::string details(const v1::Migration& migration) {
 
 std::string details(const v1::Drain& drain) {
   const std::string text = labelled({
-      {"Name", drain.name()},
+      {"Name", name_of(drain)},
       {"State", word(drain.state())},
       {"Hosts", fmt::format("{} ({})", drain.hosts(), selected(drain.selector()))},
       {"Done", done_of(drain)},

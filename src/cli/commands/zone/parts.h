@@ -43,14 +43,17 @@ std::string lines_on_absent(const Missing& missing, const std::vector<std::strin
 // A row for each part, with `summary` above. In JSON, the list has the `name` and whether all parts are `finished`.
 template <typename Work>
 View view_of_parts(const std::string& name, const Parts<Work>& parts, const std::string& summary) {
-  std::map<std::string, std::vector<Work>> by_cell;
+  std::vector<Work> rows;
+  std::vector<std::string> cells;
+  std::vector<std::string> items;
   const std::vector<std::string> without = cells_without(parts);
   bool is_finished = parts.missing.empty() && without.empty();
   for (const auto& [cell, part] : parts.answers) {
-    by_cell[cell] = {part};
+    cells.push_back(cell);
+    items.push_back(to_json(rows.emplace_back(part)));
     is_finished &= part.state() == Work::FINISHED;
   }
-  View view = list_view(by_cell, parts.missing);
+  View view = with_cells(table(rows), cells, items, parts.missing);
   view.text = summary + view.text + lines_on_absent(parts.missing, without);
   view.json.insert(1, R"("name":")" + name + R"(","finished":)" + (is_finished ? "true," : "false,"));
   return view;
