@@ -1,6 +1,7 @@
 // Makes the read with which a start begins. That also fails where the host could not write.
 #include "host/storage_prober.h"
 
+#include "qemu/settings/images.h"
 #include "qemu/settings/settings.h"
 #include "storage/claim_files.h"
 
@@ -12,10 +13,9 @@ constexpr size_t kMostInspections = 1024;
 // A controller repeats its question every half second, and waits for two.
 constexpr int kMostTimesAsked = 3;
 
-std::vector<std::string> images_of(const v1::QemuSettings& settings) {
-  std::vector<std::string> images{settings.kernel(), settings.initrd()};
-  for (const v1::QemuDisk& disk : settings.disks()) images.push_back(disk.image());
-  std::erase(images, "");
+std::vector<std::string> names_of_images(const v1::QemuSettings& settings) {
+  std::vector<std::string> images;
+  for (const qemu::NamedImage& image : qemu::images_of(settings)) images.push_back(image.name);
   return images;
 }
 
@@ -25,11 +25,11 @@ void StorageProber::probe(const cluster::StorageProbe& question, const v1::VmSpe
   if (!registry_.error().empty()) return answer(question, registry_.error());
   if (!registry_.registered() || !is_valid_name(question.vm())) return;
   if (reading_.size() == kMostReads || !reading_.insert(question.vm()).second) return;
-  auto on_result = [this, question, images = images_of(spec.qemu())](const storage::Result& result) {
+  auto on_result = [this, question, images = names_of_images(spec.qemu())](const storage::Result& result) {
     go_on(question, result.error, images);
   };
-  registry_.storage().read_newest(storage::claims_folder(VmName{question.vm()}), 0,
-                                  lifetime_.guard(std::move(on_result)));
+  registry_.storage().read_newest_claim(storage::claims_folder(VmName{question.vm()}), 0,
+                                        lifetime_.guard(std::move(on_result)));
 }
 
 void StorageProber::look_for_run(const cluster::StorageProbe& question) {
@@ -55,8 +55,10 @@ void StorageProber::go_on(const cluster::StorageProbe& question, const std::stri
     // A process that hangs, or is of 0.3.0, does not answer. So the question is answered without it in the end.
     const auto awaited = inspecting_.extract(question.vm());
     const int times = awaited && awaited.mapped().first.id() == question.id() ? awaited.mapped().second + 1 : 1;
+    vm::Command inspect;
+    inspect.mutable_inspect();
     if (!error.empty() || !question.has_blocker() || times == kMostTimesAsked ||
-        !inspect_process_(VmName{question.vm()}))
+        !ask_process_(VmName{question.vm()}, std::move(inspect)))
       return answer(question, error);
     if (inspecting_.size() == kMostInspections) inspecting_.erase(inspecting_.begin());
     inspecting_[question.vm()] = {question, times};
@@ -85,6 +87,23 @@ void StorageProber::on_inspected(const VmName& vm, const vm::Event& event) {
     blocker.set_advice(event.remedy());
   }
   answer(awaited.mapped().first, "");
+}
+
+void StorageProber::raise_mark(const cluster::StorageProbe& question) {
+  // A question is repeated until its answer has arrived.
+  if (question.id() == raised_.id()) return answer(raised_, raised_.error());
+  vm::Command command;
+  command.set_raise_mark(question.mark());
+  if (!ask_process_(VmName{question.vm()}, std::move(command))) return answer(question, "the VM does not run here");
+  raising_ = question;
+}
+
+void StorageProber::on_mark_raised(const VmName& vm, uint64_t mark) {
+  if (!vm.is(raising_.vm())) return;
+  raised_ = std::exchange(raising_, {});
+  raised_.set_mark(mark);
+  if (mark == 0) raised_.set_error("the VM's process could not raise the mark");
+  answer(raised_, raised_.error());
 }
 
 void StorageProber::answer(const cluster::StorageProbe& question, const std::string& error) {

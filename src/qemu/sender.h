@@ -18,6 +18,7 @@
 #include "qemu/pages/leaving_pages.h"
 #include "qemu/pause_cost.h"
 #include "qemu/stream.h"
+#include "qemu/unsent_state.h"
 
 namespace baton::qemu {
 
@@ -86,6 +87,7 @@ class Sender final : public handover::Sender {
   vm::DeviceStatus& report();
 
   Machine& machine_;
+  UnsentState unsent_{machine_.disks(), machine_.syncs(), machine_.monitor()};
   const hypervisor::SharedLayout& shared_;
   std::optional<Stream> stream_;
   Mode mode_ = Mode::kIdle;

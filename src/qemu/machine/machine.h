@@ -7,6 +7,7 @@
 #include "qemu/console/console.h"
 #include "qemu/disk/flusher.h"
 #include "qemu/disk/sync_relay.h"
+#include "qemu/hardware/clock_setter.h"
 #include "qemu/machine/disks.h"
 #include "qemu/machine/halt_watch.h"
 #include "qemu/machine/heard_errors.h"
@@ -133,6 +134,8 @@ class Machine {
   ShimLink shim_;
   Images images_;
   Disks disks_;
+  // Only if the spec has a channel for the guest's agent.
+  std::optional<ClockSetter> clock_;
   vfio::Assignment vfio_;
   Process process_;
   ZeroReclaimer zeros_{*memory_, process_.pid(), shim_.reclaim_socket()};
