@@ -104,7 +104,7 @@ def test_a_guest_arrives_with_a_working_base_though_a_read_of_that_fails_in_the_
         give_test_points(cluster, "host-0")
         with held(cluster, "one", "host-1", "host-0", "paused") as migration:
             base.reads_to_fail = 1
-        cluster.await_state("migration", migration, "COMPLETED")
+        assert cluster.await_state("migration", migration, "COMPLETED")["attempts"] == 1
         assert base.failed_reads == 1 and guest.succeeds(MARK)
         cluster.run("migrate", "one", *PATIENT)
         assert guest.succeeds(MARK)
