@@ -34,7 +34,8 @@ baton_library(baton_qemu_pages
 baton_library(baton_qemu
   SOURCES cache_mode.cc device_port.cc dirty_estimate.cc name_check.cc power_off_note.cc receiver.cc
           sender.cc vm_loop.cc whole_vm.cc
-          claims/claim_watch.cc comparison/incoming_socket.cc comparison/memory_digest.cc comparison/verdict.cc
+          claims/claim_watch.cc claims/mark_raiser.cc
+          comparison/incoming_socket.cc comparison/memory_digest.cc comparison/verdict.cc
           disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/formats.cc disk/sync_relay.cc
           hardware/clock_setter.cc hardware/pci.cc machine/disk_devices.cc unsent_state.cc
           machine/command_line.cc machine/disks.cc machine/halt_watch.cc
