@@ -1,5 +1,7 @@
 # Controllers and the command line use this one too.
-baton_library(baton_qemu_settings SOURCES settings/levels.cc settings/settings.cc settings/vfio.cc
+baton_library(baton_qemu_settings
+  SOURCES settings/cpu.cc settings/identity.cc settings/images.cc
+          settings/levels.cc settings/settings.cc settings/vfio.cc
   USES baton_base baton_vm_messages fmt::fmt xxhash)
 
 # An agent asks QEMU what it can do.
@@ -16,6 +18,7 @@ baton_library(baton_vfio
 
 # It is loaded into QEMU, which has neither a C++ runtime nor a sanitizer's. baton-qemu carries it within itself.
 add_library(baton_shim MODULE shim/reclaim.cc shim/shim.cc)
+target_sources(baton_shim PRIVATE shim/flash.cc)
 target_include_directories(baton_shim PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(baton_shim PRIVATE -fno-sanitize=all -fno-exceptions -fvisibility=hidden)
 target_link_options(baton_shim PRIVATE -fno-sanitize=all -s)
@@ -31,8 +34,10 @@ baton_library(baton_qemu_pages
 baton_library(baton_qemu
   SOURCES cache_mode.cc device_port.cc dirty_estimate.cc name_check.cc power_off_note.cc receiver.cc
           sender.cc vm_loop.cc whole_vm.cc
-          claims/claim_watch.cc comparison/incoming_socket.cc comparison/memory_digest.cc comparison/verdict.cc
+          claims/claim_watch.cc claims/mark_raiser.cc
+          comparison/incoming_socket.cc comparison/memory_digest.cc comparison/verdict.cc
           disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/formats.cc disk/sync_relay.cc
+          hardware/clock_setter.cc hardware/pci.cc machine/disk_devices.cc unsent_state.cc
           machine/command_line.cc machine/disks.cc machine/halt_watch.cc
           machine/heard_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc

@@ -49,6 +49,7 @@ void VmLoop::serve() {
     if (machine_) machine_->on_wake(poller_);
     if (sender_) sender_->on_wake();
     if (inspection_) answer_inspection();
+    if (mark_) tell_mark();
     if (devices_) devices_->on_wake(poller_, handover_);
     if (!serve_agent()) return;
     if (auto loading = receiver_ ? receiver_->on_wake() : std::nullopt) {
@@ -77,6 +78,7 @@ void VmLoop::sleep() {
   if (sender_) sender_->watch(poller_);
   if (sender_) claim_watch_.watch(poller_);
   if (inspection_) inspection_->watch(poller_);
+  if (mark_) mark_->watch(poller_);
   if (receiver_) receiver_->watch(poller_);
   if (devices_) devices_->watch(poller_, handover_);
   if (devices_) device_port_->watch(poller_);
@@ -108,7 +110,8 @@ bool VmLoop::serve_agent() {
       continue;
     }
     if (command.has_ping()) claim_watch_.rest(now());
-    if (command.has_inspect() && sender_ && !inspection_) inspection_.emplace(machine_->images());
+    if (command.has_inspect() && sender_ && !inspection_) inspect();
+    if (command.has_raise_mark() && sender_ && mark_) mark_->begin(command.raise_mark());
     // The answer waits for QEMU's; see starting().
     if (command.has_ping() && receiver_) machine_->monitor().post({.name = "query-status"});
     if (command.has_stand_down() && sender_) machine_->stop_insisting();
@@ -149,6 +152,18 @@ void VmLoop::ping_qemu(const vm::Command& ping) {
   machine_->monitor().post({.name = "query-status", .on_return = on_return});
 }
 
+void VmLoop::inspect() {
+  if (std::exchange(asking_about_caches_, true)) return;
+  ask_about_scsi_caches(machine_->disks(), machine_->monitor(), [this](const std::string& trouble) {
+    asking_about_caches_ = false;
+    if (trouble.empty()) return void(inspection_.emplace(machine_->images()));
+    vm::Event event;
+    event.set_inspected(trouble);
+    event.set_remedy(kRemedyForScsiCache);
+    agent_.tell(event);
+  });
+}
+
 // It makes the check with which each attempt begins. Trouble with no remedy is the storage's, and may pass.
 void VmLoop::answer_inspection() {
   const std::optional<NameCheck::Result> result = inspection_->take_result();
@@ -157,6 +172,14 @@ void VmLoop::answer_inspection() {
   vm::Event event;
   event.set_inspected(result->remedy.empty() ? "" : result->trouble);
   event.set_remedy(result->remedy);
+  agent_.tell(event);
+}
+
+void VmLoop::tell_mark() {
+  const std::optional<uint64_t> mark = mark_->take_result();
+  if (!mark) return;
+  vm::Event event;
+  event.set_mark_raised(*mark);
   agent_.tell(event);
 }
 
@@ -232,6 +255,7 @@ void VmLoop::make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised
     device_port_ = std::make_unique<DevicePort>();
   }
   machine_ = std::make_unique<Machine>(arguments_, spec, epoch, device_port_ ? device_port_->far_end() : -1, incoming);
+  if (!spec.qemu().disks().empty()) mark_.emplace(arguments_.image_dir);
   if (device_port_) devices_ = make_devices_(spec, epoch);
 }
 

@@ -275,6 +275,10 @@ std::string version_of(const v1::HostSpec& spec) {
   return spec.version().empty() ? "unknown" : spec.version() + "+" + spec.commit();
 }
 
+std::string name_of(const v1::Drain& drain) {
+  return drain.has_zone() ? fmt::format("{} (of {})", drain.name(), drain.zone().id()) : drain.name();
+}
+
 }  // namespace
 
 std::string moment(uint64_t ms) {
@@ -375,7 +379,7 @@ std::string table(std::span<const v1::Migration> migrations) {
 std::string table(std::span<const v1::Drain> drains) {
   Table table({"NAME", "STATE", "HOSTS", "DONE", "MOVED", "MOVING", "BLOCKED", "MOST-LOST", "LEFT", "STARTED"});
   for (const v1::Drain& drain : drains) {
-    table.add({drain.name(), word(drain.state()), selected(drain.selector()), done_of(drain),
+    table.add({name_of(drain), word(drain.state()), selected(drain.selector()), done_of(drain),
                fmt::format("{}/{}", drain.vms_moved(), drain.vms_total()), to_string(drain.vms_moving()),
                to_string(drain.vms_blocked()), span_us(drain.most_guest_loss_us()), time_left(drain),
                moment(drain.created_at())});
@@ -427,7 +431,8 @@ std::string details(const v1::Host& host) {
       {"Cap", link_rate(host.link().cap_bytes_per_s())},
       {"Protocol", word(spec.protocol())},
       {"Backends", joined(hypervisor::backends_of(spec))},
-      {"Features", fmt::format("{}", fmt::join(spec.features(), " "))},
+      {"Features", features_of(spec)},
+      {"CPU flags", cpu_flags_of(spec)},
       {"Levels", joined(pairs(spec.levels()))},
       {"Lacks", joined(spec.lacks())},
       {"Slots", fmt::format("{} in use and {} reserved, of {}", host.vms(), host.reserved_slots(), spec.vm_slots())},
@@ -456,6 +461,8 @@ std::string details(const v1::Vm& vm) {
       {"Planned move", planned_move_of(vm.planned_move())},
       {"Memory", size(vm.spec().memory_bytes())},
       {"Machine", machine_of(vm.spec())},
+      {"UUID", uuid_of(vm)},
+      {"UEFI", uefi_of(vm.spec().qemu())},
       {"Kernel", vm.spec().qemu().kernel()},
       {"Disks", disks_of(vm.spec().qemu())},
       {"NICs", nics_of(vm)},
@@ -507,7 +514,7 @@ std::string details(const v1::Migration& migration) {
 
 std::string details(const v1::Drain& drain) {
   const std::string text = labelled({
-      {"Name", drain.name()},
+      {"Name", name_of(drain)},
       {"State", word(drain.state())},
       {"Hosts", fmt::format("{} ({})", drain.hosts(), selected(drain.selector()))},
       {"Done", done_of(drain)},

@@ -39,6 +39,7 @@ struct SyncRelay::File {
   // Since the start of the last sync that succeeded.
   bool is_written = true;
   bool is_syncing = false;
+  uint64_t syncs_with_writes = 0;
   std::vector<uint64_t> waiting;
   // The rule applies.
   bool is_failing = false;
@@ -133,6 +134,7 @@ std::shared_ptr<SyncRelay::File> SyncRelay::Shared::file_of(const seccomp_notif&
 bool SyncRelay::Shared::sync(File& file, Lock& lock) {
   note_writes();
   const bool was_written = std::exchange(file.is_written, file.watch < 0);
+  if (was_written) ++file.syncs_with_writes;
   lock.unlock();
   const int error = ::fdatasync(file.descriptor.get()) == 0 ? 0 : errno;
   if (error != 0) log::warning("sync_failed", {{"detail", std::strerror(error)}});
@@ -217,6 +219,13 @@ void SyncRelay::on_heard(const FileId& file) {
 bool SyncRelay::owes_error() const {
   const Shared::Lock lock(shared_->mutex);
   return std::ranges::any_of(shared_->files, [](const std::shared_ptr<File>& file) { return file->is_failing; });
+}
+
+uint64_t SyncRelay::syncs_with_writes(const FileId& file) const {
+  const Shared::Lock lock(shared_->mutex);
+  uint64_t syncs = 0;
+  for (const std::shared_ptr<File>& each : shared_->files) syncs += each->id == file ? each->syncs_with_writes : 0;
+  return syncs;
 }
 
 uint64_t SyncRelay::calls() const {

@@ -46,6 +46,8 @@ class SyncRelay {
   bool owes_error() const;
   // How many calls there have been.
   uint64_t calls() const;
+  // How many of that file's syncs may have had writes to save.
+  uint64_t syncs_with_writes(const FileId& file) const;
 
  private:
   const std::shared_ptr<Shared> shared_;

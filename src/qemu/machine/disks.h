@@ -17,19 +17,30 @@ class Disks {
  public:
   // With why the guest must not run yet; or with nothing.
   using Done = std::function<void(const std::string& trouble)>;
+  enum class Kind {
+    // The guest can turn its write cache off and on (see cache_mode.h).
+    kVirtio,
+    // Under UEFI it cannot, since the firmware uses a disk without the I/O ports by which that mode is restored.
+    kVirtioWithFixedCache,
+    kScsi,
+    // UEFI's variables.
+    kFlash,
+  };
   struct Disk {
-    // The id of its virtio device, and QEMU's BlockdevOptions for its present node.
+    // The id of its device, and QEMU's BlockdevOptions for its present node.
     std::string device;
     nlohmann::json options;
     // As the spec names it.
     std::string image;
     SyncRelay::FileId file;
+    Kind kind;
+    v1::QemuDisk settings;
 
     std::string node() const { return options.at("node-name"); }
     bool is_written() const { return !options.at("read-only"); }
   };
 
-  explicit Disks(std::span<const ImageFile> images);
+  Disks(std::span<const ImageFile> images, const v1::QemuSettings& settings);
 
   const std::vector<Disk>& all() const { return disks_; }
   // An activation may have failed. After a migration that is called off QEMU tries one by itself, and reports nothing.
