@@ -32,6 +32,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [where-a-full-drain-loses-time](where-a-full-drain-loses-time.md): the start, the middle and the end of `drain-2000`, and what did not speed it up
 - [keeping-sources-apart](keeping-sources-apart.md): why a source fills one destination after another
 - [a-drains-processor-time](a-drains-processor-time.md): what a migration costs, what did not make it cheaper, and why attempts were lost with no fault
+- [one-chunk-in-flight](one-chunk-in-flight.md): fewer wake-ups for a host that shares an uplink, a cheaper start, and where a drain's processor time still goes
 - [the-tail-of-a-drain](the-tail-of-a-drain.md): slow devices' state before memory, a path that stayed slow for good, and long paths that lose packets
 - [repeated-chunks](repeated-chunks.md): which copy of a stalled chunk counts
 - [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue, against paced rates

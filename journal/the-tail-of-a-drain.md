@@ -53,3 +53,19 @@ Ported to 76e21036, and in turn with it on a quiet machine, the three took `slow
 `scripts/bench random-44018` has a round trip of 14 ms and a queue of 0.5 ms. It took 2.63 and 2.64 times its floor, and plain BBR 1.46. A chunk is confirmed only once every byte before it has arrived, so each loss
 holds a window's worth for another round trip or two, though those bytes are in no queue. The window now has room for them, on paths of over 8 ms. That gave 1.79, and 1.71 for 2.19 on seed 44039.
 Those are single runs on a busy machine, before the port.
+
+## Attempts that were opened late
+
+In a later run of `slow-devices` (1.77 times its floor, on a busy machine), no VM took under 3.2 s from its order to running elsewhere, and seven of the 24 had their orders only after 0.8 to 1.2 s. The simulator, given the same fleet, showed two causes.
+
+- The planner heard how long the devices load only with a host's next regular report, half a second later. A host now reports at once when its longest load has doubled, to over a second.
+- Unless a destination was about to idle, the planner then waited until the source had less to send than half a second and three quarters of a load. It now opens an attempt a whole load ahead.
+
+| Seconds to drain, in the simulator. The real workload's floor is 2.62, and one VM alone takes 2.9 | Seed 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Before | 3.32 | 3.66 | 3.66 | 3.64 |
+| Reports at once | 3.34 | 3.68 | 3.66 | 3.72 |
+| **Both** | 3.34 | 3.48 | 3.66 | 3.54 |
+
+On seed 3 one destination got seven VMs and another five. Four more seeds took 3.34 to 3.46. The last two rows also reported each doubling of the link's rate at once.
+That was dropped, since it left a host's migrations 0.397 of a link beside tenants in one simulated test, where 0.4 is required.
