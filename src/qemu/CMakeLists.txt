@@ -10,12 +10,12 @@ baton_library(baton_qemu_probe
 
 # An agent finds its host's real devices, and each guest's process takes some.
 baton_library(baton_vfio
-  SOURCES vfio/assignment.cc vfio/device.cc vfio/examination.cc vfio/host_settings.cc vfio/inventory.cc
+  SOURCES vfio/assignment.cc vfio/device.cc vfio/driver.cc vfio/examination.cc vfio/host_settings.cc vfio/inventory.cc
           vfio/preparation.cc
   USES baton_qemu_settings baton_vm_link absl::strings xxhash)
 
 # It is loaded into QEMU, which has neither a C++ runtime nor a sanitizer's. baton-qemu carries it within itself.
-add_library(baton_shim MODULE shim/shim.cc)
+add_library(baton_shim MODULE shim/shim.cc shim/vfio.cc)
 target_include_directories(baton_shim PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(baton_shim PRIVATE -fno-sanitize=all -fno-exceptions -fvisibility=hidden)
 target_link_options(baton_shim PRIVATE -fno-sanitize=all -s)
@@ -28,6 +28,10 @@ baton_library(baton_qemu_pages
           pages/page_hashes.cc pages/splitter.cc
   USES baton_handover baton_vm_link xxhash)
 
+baton_library(baton_vfio_live
+  SOURCES vfio/live/bank.cc vfio/live/function.cc vfio/live/loan.cc vfio/live/receiver.cc vfio/live/sender.cc
+  USES baton_qemu_pages baton_vfio)
+
 baton_library(baton_qemu
   SOURCES cache_mode.cc device_port.cc dirty_estimate.cc name_check.cc power_off_note.cc receiver.cc
           sender.cc vm_loop.cc whole_vm.cc
@@ -37,7 +41,7 @@ baton_library(baton_qemu
           machine/heard_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
           shim/shim_link.cc
-  USES baton_qemu_pages baton_log baton_messages baton_qemu_probe baton_storage_folder baton_vfio xxhash
+  USES baton_qemu_pages baton_log baton_messages baton_qemu_probe baton_storage_folder baton_vfio_live xxhash
        protobuf::libprotobuf)
 add_dependencies(baton_qemu baton_shim)
 

@@ -3,6 +3,7 @@
 
 #include "base/units.h"
 #include "qemu/settings/settings.h"
+#include "qemu/settings/vfio.h"
 
 namespace baton::qemu {
 
@@ -11,7 +12,9 @@ namespace baton::qemu {
 inline Duration time_to_load(const v1::QemuSettings& settings, bool emulated) {
   constexpr int kBuiltInDevices = 2;
   const Duration for_each_device = 3ms + vcpus_of(settings) * (emulated ? 1200us : 430us);
-  return (kBuiltInDevices + settings.disks_size() + settings.nics_size()) * for_each_device;
+  // A VFIO device comes with a port.
+  const auto vfio = static_cast<int>(2 * count_vfio_devices(settings));
+  return (kBuiltInDevices + settings.disks_size() + settings.nics_size() + vfio) * for_each_device;
 }
 
 // Each disk has a queue for each vCPU, which `cont` sets up.

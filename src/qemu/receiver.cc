@@ -123,6 +123,7 @@ void Receiver::require_same_memory() const {
 bool Receiver::release_devices() {
   if (has_released_devices_) return true;
   if (stream_.offset() < landed_ || !pages_->hash_some()) return false;
+  if (may_load_devices_ && !may_load_devices_()) return false;
   // A comparison goes on, to name the pages.
   if (pages_->digest() != sources_pages_digest_ && machine_.memory_to_compare() < 0) {
     throw handover::CorruptState("the guest's memory was damaged on its way here");

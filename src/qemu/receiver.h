@@ -7,7 +7,7 @@
 #include "qemu/comparison/memory_digest.h"
 #include "qemu/machine/machine.h"
 #include "qemu/pages/arriving_pages.h"
-#include "qemu/stream.h"
+#include "qemu/pages/stream.h"
 
 namespace baton::qemu {
 
@@ -23,6 +23,9 @@ class Receiver final : public handover::Receiver {
   std::optional<vm::Loading> on_wake();
   // All of the VM has been sent, so its source may give it up.
   bool finished() const { return finished_; }
+
+  // QEMU is not given its devices' state until this is true.
+  void hold_devices_until(std::function<bool()> may_load) { may_load_devices_ = std::move(may_load); }
 
   bool ready() const override { return ports_forward_; }
   void load(const vm::Load& load) override;
@@ -44,6 +47,7 @@ class Receiver final : public handover::Receiver {
   std::unique_ptr<const hypervisor::SharedLayout> guest_layout_;
   std::optional<ArrivingPages> pages_;
   uint64_t sources_pages_digest_ = 0;
+  std::function<bool()> may_load_devices_;
   bool has_released_devices_ = false;
   uint64_t landed_ = 0;
   uint64_t step_ = 0;

@@ -146,6 +146,7 @@ std::vector<uint32_t> Sender::hung() const {
 std::string Sender::trouble() const {
   if (machine_.hangs()) return "QEMU has not answered for " + baton::to_string(hypervisor::kLongestSilenceOfQemu);
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
+  if (std::string refusal = vfio_refusal(); !refusal.empty()) return refusal;
   // It could not be opened again, so a pause could be neither finished nor undone.
   if (machine_.has_corrupt_disk()) return "QEMU has found one of the guest's disks to be corrupt";
   if (machine_.syncs().owes_error()) return "the storage failed to flush a disk, and the guest has yet to hear of it";
@@ -161,7 +162,14 @@ std::string Sender::trouble() const {
   return went_ahead ? "QEMU had begun its switchover, so the pause could be undone only by starting again" : "";
 }
 
+// Only a stream that goes apart from the memory can be held back until the devices have loaded theirs.
+std::string Sender::vfio_refusal() const {
+  if (machine_.bank().size() == 0) return machine_.vfio_refusal();
+  return stream_ && !pages_ ? "VFIO devices cannot move while the guest's memory has to go in QEMU's stream" : "";
+}
+
 std::string Sender::remedy() const {
+  if (!vfio_refusal().empty()) return "stop the guest, and move it then";
   if (machine_.has_corrupt_disk()) return "stop the guest, and repair the image with qemu-img check";
   if (machine_.syncs().owes_error())
     return "check the storage; the guest can move once its next sync of that disk has failed";
@@ -181,8 +189,7 @@ void Sender::start_streams() {
   name_check_.emplace(machine_.images());
   stream_.emplace(shared_);
   machine_.halts().read_firmware_log(machine_.monitor());
-  if (destination_takes_pages_ && can_name_pages_ && shares_memory(machine_.spec().qemu()) &&
-      machine_.shim().is_loaded()) {
+  if (destination_takes_pages_ && can_name_pages_ && machine_.shim().is_loaded()) {
     start_naming_pages();
   } else {
     Descriptor far_end;
@@ -191,7 +198,7 @@ void Sender::start_streams() {
   }
   has_begun_ = !pages_;
   mode_ = Mode::kPrecopy;
-  continued_ = false;
+  has_fetched_registers_ = continued_ = false;
   round_ends_at_.reset();
   memory_digest_ = {};
   // The firmware and each page's header come on top.
@@ -356,28 +363,25 @@ void Sender::receive_unasked() {
 }
 
 void Sender::fill_window(uint64_t limit) {
-  ByteQueue& from = unread();
-  for (size_t length = 1; length > 0; from.drop(length)) {
-    const std::span<std::byte> room = stream_->next(limit);
-    length = std::min(room.size(), from.size());
-    const std::span<const std::byte> bytes = from.bytes().first(length);
-    std::copy_n(bytes.data(), length, room.data());
-    stream_->hash(bytes);
-    stream_->advance(length);
-  }
+  const size_t length = std::min<uint64_t>(unread().size(), limit - std::min(limit, stream_->offset()));
+  stream_->append(unread().bytes().first(length));
+  unread().drop(length);
 }
 
 void Sender::save() {
   machine_.history().on_switchover();
-  if (machine_.memory_to_compare() >= 0 || (pages_ && std::string_view(machine_.accelerator()) == kKvm)) {
-    fetch_registers(machine_.monitor());
-  }
   if (pages_) pages_->begin_stop_copy();
   mode_ = Mode::kSaving;
   on_wake();
 }
 
+// Until its VFIO devices have stopped, they may write to the guest's memory and raise interrupts.
 void Sender::continue_switchover() {
+  if (!machine_.bank().is_at(vfio::Activity::kStopped)) return;
+  if (!std::exchange(has_fetched_registers_, true) &&
+      (machine_.memory_to_compare() >= 0 || (pages_ && std::string_view(machine_.accelerator()) == kKvm))) {
+    fetch_registers(machine_.monitor());
+  }
   if (continued_ || machine_.migration() != "pre-switchover" || machine_.is_stopping()) return;
   continued_ = true;
   machine_.continue_migration();
@@ -412,7 +416,8 @@ std::optional<vm::Stopped> Sender::saved() {
 }
 
 Duration Sender::time_to_load() const {
-  return qemu::time_to_load(machine_.spec().qemu(), std::string_view(machine_.accelerator()) == kEmulation);
+  return qemu::time_to_load(machine_.spec().qemu(), std::string_view(machine_.accelerator()) == kEmulation) +
+         machine_.bank().time_to_stop();
 }
 
 vm::DeviceStatus& Sender::report() {
@@ -429,7 +434,7 @@ vm::DeviceStatus& Sender::report() {
     status.set_dirty_bytes(std::max<uint64_t>((known + unseen).count(), 1));
     status.set_stop_copy_bytes(kMachineState.count());
     status.set_stop_us(to_us(machine_.flusher().expected(Time::clock::now()) + time_to_load()));
-    status.set_resume_us(to_us(time_to_start_queues(machine_.spec().qemu())));
+    status.set_resume_us(to_us(time_to_start_queues(machine_.spec().qemu()) + machine_.bank().time_to_start()));
   }
   return status;
 }

@@ -17,7 +17,7 @@
 #include "qemu/name_check.h"
 #include "qemu/pages/leaving_pages.h"
 #include "qemu/pause_cost.h"
-#include "qemu/stream.h"
+#include "qemu/pages/stream.h"
 
 namespace baton::qemu {
 
@@ -37,7 +37,9 @@ class Sender final : public handover::Sender {
   vm::Devices take_statuses() override { return std::exchange(statuses_, {}); }
   Duration time_to_reach() const override { return {}; }
   // Cancelling a migration and saying `cont` took up to this long in a prototype.
-  Duration time_to_resume() const override { return 7ms + time_to_start_queues(machine_.spec().qemu()); }
+  Duration time_to_resume() const override {
+    return 7ms + time_to_start_queues(machine_.spec().qemu()) + machine_.bank().time_to_undo();
+  }
 
   void open(uint64_t attempt, const vm::BeginPrecopy& begin) override;
   void close() override;
@@ -81,6 +83,7 @@ class Sender final : public handover::Sender {
   void receive_unasked();
   void fill_window(uint64_t limit);
   void continue_switchover();
+  std::string vfio_refusal() const;
   Duration time_to_load() const;
   vm::DeviceStatus& report();
 
@@ -100,6 +103,7 @@ class Sender final : public handover::Sender {
   std::optional<uint64_t> round_ends_at_;
   DirtyEstimate dirty_;
   Time counted_at_{};
+  bool has_fetched_registers_ = false;
   bool continued_ = false;
   // Stop-copy is taken as fast as it comes, since QEMU's monitor is blocked meanwhile, and the watchdog needs that.
   // It has each page twice at most.

@@ -17,9 +17,9 @@ namespace {
 constexpr Duration kKeepWindowFor = 1s;
 
 // The guest's memory is a file apart.
-vm::Sharing only_a_window() {
-  vm::Sharing sharing;
-  sharing.add_window_sizes(hypervisor::window_size(hypervisor::machine_stream()).count());
+vm::Sharing only_windows(const v1::VmSpec& spec) {
+  vm::Sharing sharing = hypervisor::sharing_of(spec);
+  sharing.clear_pages();
   return sharing;
 }
 
@@ -46,15 +46,13 @@ void VmLoop::serve() {
   for (;;) {
     sleep();
     if (machine_) machine_->on_wake(poller_);
+    if (vfio_sender_) vfio_sender_->on_wake();
     if (sender_) sender_->on_wake();
     if (inspection_) answer_inspection();
     if (devices_) devices_->on_wake(poller_, handover_);
     if (!serve_agent()) return;
-    if (auto loading = receiver_ ? receiver_->on_wake() : std::nullopt) {
-      vm::Event event;
-      *event.mutable_loading() = std::move(*loading);
-      handover_.tell(handover_.attempt(), std::move(event));
-    }
+    if (receiver_) tell_loading(receiver_->on_wake());
+    if (vfio_receiver_) tell_loading(vfio_receiver_->on_wake());
     if (devices_) devices_->after_commands();
     handover_.on_time();
     follow_claim();
@@ -67,12 +65,20 @@ void VmLoop::serve() {
   }
 }
 
+void VmLoop::tell_loading(std::optional<vm::Loading> loading) {
+  if (!loading) return;
+  vm::Event event;
+  *event.mutable_loading() = *std::move(loading);
+  handover_.tell(handover_.attempt(), std::move(event));
+}
+
 void VmLoop::sleep() {
   handover_.report_devices();
   agent_.flush();
   agent_.watch(poller_);
   if (machine_) machine_->watch(poller_);
   if (sender_) sender_->watch(poller_);
+  if (vfio_sender_) vfio_sender_->watch(poller_);
   if (sender_) claim_watch_.watch(poller_);
   if (inspection_) inspection_->watch(poller_);
   if (receiver_) receiver_->watch(poller_);
@@ -211,7 +217,7 @@ void VmLoop::make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised
   available.require_of_machine(hypervisor::state_size(spec), promised);
   available.require_of_cgroup(hypervisor::state_size(spec), promised);
   if (spec.devices().empty()) {
-    own_window_ = std::make_unique<hypervisor::SharedLayout>(only_a_window());
+    own_window_ = std::make_unique<hypervisor::SharedLayout>(only_windows(spec));
   } else {
     device_port_ = std::make_unique<DevicePort>();
   }
@@ -222,6 +228,9 @@ void VmLoop::make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised
 void VmLoop::make_senders() {
   sender_ = std::make_unique<Sender>(*machine_, shared());
   if (devices_) whole_sender_ = std::make_unique<WholeSender>(*sender_, devices_->sender());
+  if (!has_vfio_streams()) return;
+  vfio_sender_ = std::make_unique<vfio::Sender>(machine_->bank(), shared());
+  whole_sender_ = std::make_unique<WholeSender>(*sender_, *vfio_sender_);
 }
 
 handover::Sender& VmLoop::sender() {
@@ -241,13 +250,20 @@ std::string VmLoop::boot(const vm::Start& start, Bytes promised) {
 handover::Receiver& VmLoop::receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) {
   make_machine(receive.spec(), receive.epoch(), promised, /*incoming=*/true);
   receiver_ = std::make_unique<Receiver>(*machine_, shared(), receive.takes_guest_pages());
-  if (!devices_) return *receiver_;
-  whole_receiver_ = std::make_unique<WholeReceiver>(*receiver_, devices_->receive(attempt), stream_number(shared()));
+  if (has_vfio_streams()) {
+    vfio_receiver_ = std::make_unique<vfio::Receiver>(machine_->bank(), shared(),
+                                                      [this] { return machine_->migration() == "completed"; });
+    receiver_->hold_devices_until([this] { return vfio_receiver_->have_loaded_all(); });
+  }
+  if (!devices_ && !vfio_receiver_) return *receiver_;
+  handover::Receiver& devices = devices_ ? devices_->receive(attempt) : *vfio_receiver_;
+  whole_receiver_ = std::make_unique<WholeReceiver>(*receiver_, devices, stream_number(shared()));
   return *whole_receiver_;
 }
 
 void VmLoop::arrive(uint64_t /*attempt*/) {
   whole_receiver_.reset();
+  vfio_receiver_.reset();
   receiver_.reset();
   machine_->start("migration");
   if (devices_) devices_->arrive();
@@ -258,7 +274,7 @@ void VmLoop::arrive(uint64_t /*attempt*/) {
 bool VmLoop::starting() const {
   if (receiver_) return !machine_->monitor().idle();
   // A QEMU that hangs as it resumes is like one that hangs a moment later. The agent must hear of that.
-  if (!machine_ || (machine_->has_run() && machine_->hangs())) return false;
+  if (!machine_ || (machine_->has_run() && (machine_->hangs() || !machine_->bank().hung().empty()))) return false;
   return machine_->should_run() && !machine_->running() && !machine_->halts().waits_for_room(now());
 }
 

@@ -9,6 +9,8 @@
 #include "qemu/device_port.h"
 #include "qemu/receiver.h"
 #include "qemu/sender.h"
+#include "qemu/vfio/live/receiver.h"
+#include "qemu/vfio/live/sender.h"
 #include "qemu/whole_vm.h"
 
 namespace baton::qemu {
@@ -41,6 +43,8 @@ class VmLoop final : private handover::Backend {
   void answer_inspection();
   void make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised, bool incoming);
   void make_senders();
+  bool has_vfio_streams() { return !devices_ && stream_number(shared()) > 0; }
+  void tell_loading(std::optional<vm::Loading> loading);
   const hypervisor::SharedLayout& shared() { return devices_ ? devices_->shared() : *own_window_; }
   bool may_have_a_grant_coming() const { return receiver_ && receiver_->finished(); }
   void tell_never_ran();
@@ -61,6 +65,9 @@ class VmLoop final : private handover::Backend {
   std::unique_ptr<Machine> machine_;
   std::unique_ptr<Receiver> receiver_;
   std::unique_ptr<Sender> sender_;
+  // Only if the guest has VFIO devices with streams.
+  std::unique_ptr<vfio::Receiver> vfio_receiver_;
+  std::unique_ptr<vfio::Sender> vfio_sender_;
   std::unique_ptr<WholeReceiver> whole_receiver_;
   std::unique_ptr<WholeSender> whole_sender_;
   std::optional<NameCheck> inspection_;

@@ -12,7 +12,8 @@ class WholeSender final : public handover::Sender {
 
   bool busy() const override { return machine_.busy() || devices_.busy(); }
   std::vector<uint32_t> hung() const override { return devices_.hung(); }
-  std::string trouble() const override { return machine_.trouble(); }
+  std::string trouble() const override { return devices_.trouble().empty() ? machine_.trouble() : devices_.trouble(); }
+  std::vector<uint32_t> troubled_devices() const override { return devices_.troubled_devices(); }
   std::string remedy() const override { return machine_.remedy(); }
   vm::Devices take_statuses() override;
   Duration time_to_reach() const override { return devices_.time_to_reach(); }
@@ -51,7 +52,7 @@ class WholeReceiver final : public handover::Receiver {
   WholeReceiver(handover::Receiver& machine, handover::Receiver& devices, uint32_t machines_stream)
       : machine_(machine), devices_(devices), machines_stream_(machines_stream) {}
 
-  bool ready() const override { return machine_.ready(); }
+  bool ready() const override { return machine_.ready() && devices_.ready(); }
   void load(const vm::Load& load) override;
   void catch_up() override;
   void finish(const peer::Finish& finish) override;

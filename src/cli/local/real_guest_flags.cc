@@ -59,7 +59,7 @@ void add_real_guest_flags(CLI::App& create, v1::VmSpec& spec) {
   };
   add_each("--disk", "IMAGE[,readonly]", add_disk, "In the hosts' folder of images. It boots from the first");
   add_each("--nic", "BRIDGE[,mac=MAC]", add_nic, "A virtio NIC. May be repeated, as may --disk");
-  add_each("--vfio", "MODEL[=COUNT]", add_vfio, "Real devices of its host's. It then moves only while stopped");
+  add_each("--vfio", "MODEL[=COUNT]", add_vfio, "Real devices of its host's");
   const auto set_vcpus = [&spec](uint32_t vcpus) { spec.mutable_qemu()->set_vcpus(vcpus); };
   create.add_option_function<uint32_t>("--vcpus", set_vcpus, "Default 1")
       ->check(CLI::Range(1U, 255U).description(""))

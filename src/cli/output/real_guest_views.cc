@@ -6,14 +6,13 @@
 #include "cli/output/table.h"
 #include "hypervisor/backends.h"
 #include "qemu/settings/settings.h"
+#include "qemu/settings/vfio.h"
 
 namespace baton::cli {
 namespace {
 
 std::string in_words(const v1::VfioMigration& migration) {
-  if (!migration.stop_copy()) return "none";
-  return fmt::format("stop-copy{}{}{}{}", migration.precopy() ? ",precopy" : "", migration.p2p() ? ",p2p" : "",
-                     migration.reports_regrowth() ? ",regrowth" : "", migration.logs_dma() ? ",dma-log" : "");
+  return migration.stop_copy() ? fmt::format("{}", fmt::join(qemu::words_for(migration), ",")) : "none";
 }
 
 }  // namespace

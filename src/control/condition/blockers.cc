@@ -11,6 +11,7 @@
 #include "migration/ownership/record.h"
 #include "migration/warnings.h"
 #include "qemu/pause_cost.h"
+#include "qemu/settings/vfio.h"
 
 namespace baton::control {
 namespace {
@@ -47,10 +48,11 @@ class BlockerList {
 
  private:
   void add_those_of_its_process() {
-    if (!record_.spec().qemu().vfio().empty() && !has_no_process(record_)) {
+    if (std::string why = qemu::why_vfio_cannot_move(record_.spec(), vm_.owner->spec().vfio_models());
+        !why.empty() && !has_no_process(record_)) {
       list_.push_back(
           {Blocker::kRefuses,
-           failure_of(v1::REASON_VM_BLOCKED, "it has VFIO devices, which Baton cannot yet move while they run",
+           failure_of(v1::REASON_VM_BLOCKED, std::move(why),
                       "stop it and move it then, or let drains restart it: `baton vm set " + vm_.name +
                           " --when-stuck restart`")});
     }

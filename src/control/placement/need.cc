@@ -36,7 +36,7 @@ Offer Offer::of(const Host& of_host) {
               .mount_is_refused = !storage.refusal().empty()};
   for (const v1::VfioModel& model : host.vfio_models()) {
     offer.models.insert(qemu::resource_of(model.name()));
-    offer.features.insert(qemu::compatibility_of(model));
+    for (std::string& feature : qemu::features_of(model)) offer.features.insert(std::move(feature));
   }
   return offer;
 }
@@ -80,8 +80,8 @@ Need Need::to_migrate(const Vm& vm) {
     if (feature == qemu::kKvm || feature == qemu::kEmulation) need.requirements.features.insert(feature);
   }
   for (const v1::VfioModel& model : vm.owner->spec().vfio_models()) {
-    if (need.requirements.models.contains(qemu::resource_of(model.name())))
-      need.requirements.features.insert(qemu::compatibility_of(model));
+    if (!need.requirements.models.contains(qemu::resource_of(model.name()))) continue;
+    for (std::string& feature : qemu::features_of(model)) need.requirements.features.insert(std::move(feature));
   }
   const cluster::ArrivalLevels& arrival = vm.record.arrival_levels();
   need.requirements.levels =

@@ -16,7 +16,8 @@ void Reservations::add(const VmName& vm, const v1::VmSpec& spec) {
   for (const v1::DeviceGroup* device : devices_of(spec)) {
     // A real guest's memory comes in its machine's stream.
     const bool is_memory = device == &machine_stream();
-    const Bytes size = is_memory ? std::exchange(reservation.memory, {}) : state_size(*device);
+    const Bytes own = device == &vfio_stream() ? window_size(*device) : state_size(*device);
+    const Bytes size = is_memory ? std::exchange(reservation.memory, {}) : own;
     reservation.devices.push_back({.size = size});
     reservation.devices_untouched += size;
   }

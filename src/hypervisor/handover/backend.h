@@ -27,6 +27,8 @@ class Sender {
   virtual std::string trouble() const { return ""; }
   // If every other attempt would meet that trouble too: what an operator must do.
   virtual std::string remedy() const { return ""; }
+  // Those that are the cause of that trouble, if any.
+  virtual std::vector<uint32_t> troubled_devices() const { return {}; }
   // What the devices have reported since the last call, in order.
   virtual vm::Devices take_statuses() = 0;
   // The time to allow for telling every device one thing; and for a stopped guest to run again.

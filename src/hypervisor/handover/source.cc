@@ -78,6 +78,7 @@ void Source::fail_attempt(std::string trouble) {
   vm::Event event;
   event.set_failed(std::move(trouble));
   event.set_remedy(sender_.remedy());
+  for (const uint32_t device : sender_.troubled_devices()) event.add_faulty_devices(device);
   outbox_.tell(attempt_, std::move(event));
   abandon_attempt();
 }

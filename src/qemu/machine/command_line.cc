@@ -13,7 +13,6 @@ namespace {
 void add_memory(CommandLine& command, const v1::VmSpec& spec, int file) {
   const char* name = memory_block_of(spec.qemu());
   command.add("-m", fmt::format("{}B", spec.memory_bytes()));
-  if (!shares_memory(spec.qemu())) return;
   command.add("-object", fmt::format("memory-backend-file,id={},size={},mem-path=/proc/self/fd/{},share=on{}", name,
                                      spec.memory_bytes(), command.pass(file),
                                      spec.qemu().compare_memory() ? "" : ",x-use-canonical-path-for-ramblock-id=off"));
@@ -44,7 +43,8 @@ void add_images(CommandLine& command, const v1::QemuSettings& settings, std::spa
 
 // Each has a PCI Express port to itself, as a card's drivers expect. The ports' addresses are fixed, and lie above
 // those that QEMU gives to the most disks and NICs, so a guest finds its devices in the same places on every host.
-void add_vfio_devices(CommandLine& command, const vfio::Assignment& assignment, uint64_t memory_bytes) {
+void add_vfio_devices(CommandLine& command, const Attachments& attachments, uint64_t memory_bytes) {
+  const vfio::Assignment& assignment = *attachments.vfio;
   constexpr size_t kFirstSlot = 0x1b;
   constexpr size_t kPortsInASlot = 8;
   static_assert(kFirstSlot + kMostVfioDevices / kPortsInASlot <= 0x1f, "the chipset has that slot");
@@ -58,8 +58,9 @@ void add_vfio_devices(CommandLine& command, const vfio::Assignment& assignment, 
     for (size_t number = 0; const std::filesystem::path& function : slot.device.functions) {
       command.add("-device",
                   fmt::format("vfio-pci,id=vfio{0}.{1},sysfsdev={2},bus=port{0},addr=0.{1},multifunction={3},"
-                              "enable-migration=off",
-                              port, number++, function.native(), slot.device.functions.size() > 1 ? "on" : "off"));
+                              "enable-migration={4}",
+                              port, number++, function.native(), slot.device.functions.size() > 1 ? "on" : "off",
+                              attachments.vfio_is_lent ? "on" : "off"));
     }
     command.files.push_back({slot.node.get(), true});
     ++port;
@@ -111,7 +112,7 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
   add_images(command, settings, attachments.images);
   for (int boot_index = 0; const Disks::Disk& disk : attachments.disks) add_disk(command, disk, ++boot_index);
   command.add("-device", "virtio-rng-pci");
-  if (!settings.vfio().empty()) add_vfio_devices(command, *attachments.vfio, spec.memory_bytes());
+  if (!settings.vfio().empty()) add_vfio_devices(command, attachments, spec.memory_bytes());
   // The guest reports the memory that it frees, which then takes no room and is not sent. QEMU does not count that as a
   // write, so two copies may differ there. Memory that is pinned for a device cannot be given back.
   if (settings.hardware_version() > 0 && !settings.compare_memory() && settings.vfio().empty())

@@ -23,13 +23,10 @@ struct Attachments {
   std::span<const ImageFile> images;
   std::span<const Disks::Disk> disks;
   const vfio::Assignment* vfio = nullptr;
+  // The shim stands between QEMU and their migration states.
+  bool vfio_is_lent = false;
 };
 
-// A guest with VFIO devices never moves while it runs. They pin its memory at once, and as private memory that comes in
-// huge pages.
-inline bool shares_memory(const v1::QemuSettings& settings) {
-  return settings.vfio().empty();
-}
 // QEMU's name for the guest's memory. A stream from 0.3.0 loads only into a block of the name that it had there.
 const char* memory_block_of(const v1::QemuSettings& settings);
 

@@ -64,6 +64,13 @@ std::string threads_of(pid_t process) {
   return "/proc/" + std::to_string(process) + "/task";
 }
 
+// Devices pin all of it as QEMU starts, and pinned pages could no longer be joined into huge ones.
+std::shared_ptr<const hypervisor::MemoryFile> memory_for(const v1::VmSpec& spec) {
+  std::shared_ptr<const hypervisor::MemoryFile> memory = hypervisor::guest_memory(hypervisor::page_count(spec));
+  if (!spec.qemu().vfio().empty()) memory->allocate(0, memory->size().count());
+  return memory;
+}
+
 std::vector<Nic> nics_for(const VmName& vm, const v1::QemuSettings& settings) {
   std::vector<Nic> nics;
   nics.reserve(settings.nics_size());
@@ -89,7 +96,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
       history_(arguments, epoch),
       console_(arguments.run_dir / arguments.vm.value),
       nics_(nics_for(arguments.vm, spec_.qemu())),
-      memory_(hypervisor::guest_memory(hypervisor::page_count(spec_))),
+      memory_(memory_for(spec_)),
       images_(arguments.image_dir, arguments.vm, spec_.qemu(), incoming),
       disks_(*images_.files()),
       vfio_(arguments.vm, spec_.qemu(), vfio_host(arguments)),
@@ -97,7 +104,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
       monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)),
       syncs_(process_.pid(), process_.take_sync_calls(), disks_.written().size()),
       flusher_(run_folder(arguments), disks_.written(), syncs_) {
-  const auto on_vcpus = [this](const nlohmann::json& vcpus) {
+  const auto on_vcpus = [this, incoming](const nlohmann::json& vcpus) {
     std::set<pid_t> threads;
     for (const auto& vcpu : vcpus) threads.insert(vcpu.at("thread-id").get<pid_t>());
     throttle_.set_threads({threads.begin(), threads.end()});
@@ -105,6 +112,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
     for (const pid_t thread : threads) set_haste(Haste::kNone, thread);
     // QEMU answers only once it has built the whole machine.
     images_.take();
+    adopt_devices(incoming);
   };
   monitor_.post({.name = "migrate-set-capabilities", .arguments = capabilities()});
   monitor_.post({.name = "migrate-set-parameters", .arguments = parameters()});
@@ -118,10 +126,21 @@ CommandLine Machine::command_line(int device_port, bool incoming) const {
   attachments.images = *images_.files();
   attachments.disks = disks_.all();
   attachments.vfio = &vfio_;
+  attachments.vfio_is_lent = loan_.is_wanted();
   for (const Nic& nic : nics_) attachments.taps.push_back(nic.tap());
   CommandLine command = qemu::command_line(spec_, arguments_, attachments, incoming);
   shim_.add_to(command, memory_->fd(), memory_block_of(spec_.qemu()));
+  loan_.add_to(command);
   return command;
+}
+
+// Those of a guest that boots are stopped and started once, which shows what a pause would cost.
+void Machine::adopt_devices(bool incoming) {
+  if (std::vector<std::unique_ptr<vfio::Driver>> drivers = loan_.take(); !drivers.empty()) {
+    bank_.adopt(std::move(drivers));
+    if (!incoming) bank_.bring_to(vfio::Activity::kStopped);
+  }
+  if (incoming && !vfio_refusal().empty()) throw std::runtime_error(vfio_refusal());
 }
 
 void Machine::watch(hypervisor::Poller& poller) const {
@@ -129,6 +148,7 @@ void Machine::watch(hypervisor::Poller& poller) const {
   poller.watch(process_.errors_fd());
   console_.watch(poller);
   throttle_.watch(poller);
+  bank_.watch(poller);
   for (const Nic& nic : nics_) {
     nic.watch(poller);
     if (may_wait_for_nics()) poller.wake_by(nic.next_look());
@@ -183,6 +203,7 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   heard_errors_.on_wake();
   flusher_.on_wake(poller);
   throttle_.on_wake(running());
+  bank_.on_wake(/*vcpus_are_stopped=*/!running_ && !continuing_);
   keep_running();
   if (Time::clock::now() >= guest_announces_at_) have_guest_announce();
   // Presses must not pile up while QEMU hangs, since the monitor has room for only a few commands.
@@ -214,6 +235,7 @@ void Machine::read_errors() {
 
 void Machine::run(const std::string& from) {
   if (!std::exchange(should_run_, true)) history_.on_asked_to_run(from);
+  if (has_run_) bank_.bring_to(vfio::Activity::kRunning);
   keep_running();
 }
 
@@ -243,7 +265,20 @@ void Machine::have_guest_announce() {
 }
 
 bool Machine::needs_cont() const {
-  return should_run_ && images_.taken() && !running_ && !stopping_ && !continuing_;
+  return should_run_ && images_.taken() && !running_ && !stopping_ && !continuing_ && !bank_.is_changing();
+}
+
+// They may act on the world as soon as they run, so QEMU first does the part of `cont` that it may refuse.
+void Machine::start_devices() {
+  const auto on_return = [this](const nlohmann::json&) {
+    continuing_ = false;
+    has_started_devices_ = true;
+    if (should_run_) bank_.bring_to(vfio::Activity::kRunning);
+  };
+  monitor_.post({.name = "blockdev-set-active",
+                 .arguments = {{"active", true}},
+                 .on_return = on_return,
+                 .on_error = std::bind_front(&Machine::on_cont_refused, this)});
 }
 
 void Machine::keep_running() {
@@ -255,6 +290,8 @@ void Machine::keep_running() {
       if (!trouble.empty()) on_cont_refused(trouble);
     });
   }
+  if (!bank_.is_at(vfio::Activity::kRunning)) return start_devices();
+  bank_.on_vcpus_starting();
   const auto on_return = [this](const nlohmann::json&) {
     continuing_ = false;
     has_run_ = true;
@@ -276,7 +313,7 @@ void Machine::on_cont_refused(const std::string& why) {
   const bool lasting = now - refusing_since_ >= kLongRefusal;
   continue_at_ = now + (lasting ? kLongRefusal : kAskAgainAfter);
   if (!lasting) return;
-  if (!has_run_ && !insists_) throw NeverRan("QEMU will not run the guest: " + why);
+  if (!has_run_ && !has_started_devices_ && !insists_) throw NeverRan("QEMU will not run the guest: " + why);
   log::warning("qemu_will_not_run", {{"vm", arguments_.vm.value}, {"detail", why}});
 }
 
@@ -375,6 +412,7 @@ void Machine::on_event(const std::string& name, const nlohmann::json& data) {
 void Machine::hurry(bool in_pause) {
   if (std::exchange(hurried_, in_pause) == in_pause) return;
   for (const pid_t id : syncs_.threads()) set_haste(in_pause ? Haste::kInPause : Haste::kShortTurns, id);
+  for (const pid_t id : bank_.threads()) set_haste(in_pause ? Haste::kInPause : Haste::kShortTurns, id);
   std::error_code error;
   for (const auto& thread : std::filesystem::directory_iterator(threads_of(process_.pid()), error)) {
     const pid_t id = std::stoi(thread.path().filename());

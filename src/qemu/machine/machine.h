@@ -18,7 +18,8 @@
 #include "qemu/process/launch.h"
 #include "qemu/process/throttle.h"
 #include "qemu/shim/shim_link.h"
-#include "qemu/vfio/assignment.h"
+#include "qemu/vfio/live/bank.h"
+#include "qemu/vfio/live/loan.h"
 
 namespace baton::qemu {
 
@@ -50,6 +51,9 @@ class Machine {
   HaltWatch& halts() { return halts_; }
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }
+  // Its VFIO devices, which run whenever its vCPUs do. It has none of them if they cannot move, for that reason.
+  vfio::Bank& bank() { return bank_; }
+  const std::string& vfio_refusal() const { return loan_.refusal(); }
   std::vector<Nic>& nics() { return nics_; }
   // What the guest needs of its next host. And on a destination: throws unless this host has what the source said.
   Levels levels_needed() const { return levels_needed_by(spec_, levels(), arrival_); }
@@ -110,6 +114,8 @@ class Machine {
   Levels levels() const;
   bool needs_cont() const;
   void keep_running();
+  void adopt_devices(bool incoming);
+  void start_devices();
   void on_cont_refused(const std::string& why);
   void read_errors();
   void read_monitor();
@@ -129,6 +135,8 @@ class Machine {
   Images images_;
   Disks disks_;
   vfio::Assignment vfio_;
+  vfio::Loan loan_{spec_, vfio_};
+  vfio::Bank bank_;
   Process process_;
   Monitor monitor_;
   SyncRelay syncs_;
@@ -141,6 +149,8 @@ class Machine {
   bool running_ = false;
   bool has_run_ = false;
   bool insists_ = true;
+  // Once they have run with its state, a guest that has arrived can no longer be said never to have run.
+  bool has_started_devices_ = false;
   // That command is unanswered.
   bool stopping_ = false;
   bool continuing_ = false;

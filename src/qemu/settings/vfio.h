@@ -1,9 +1,11 @@
 // What a spec's VFIO devices mean, and which hosts' devices are alike.
 #pragma once
 
+#include <span>
 #include <string>
+#include <vector>
 
-#include "baton/v1/qemu.pb.h"
+#include "baton/v1/spec.pb.h"
 
 namespace baton::qemu {
 
@@ -16,8 +18,18 @@ inline constexpr int kMostVfioProblems = 2;
 // The model's name among those of simulated devices, such as "vfio:gpu". No spec can give a simulated one that name.
 std::string resource_of(const std::string& vfio_model);
 
-// A device's state can be loaded only into one for which this is the same.
-std::string compatibility_of(const v1::VfioModel& model);
+// A running device can move only to a host whose model has all of these too: its hardware and tag, and what its driver
+// offers.
+std::vector<std::string> features_of(const v1::VfioModel& model);
+// Such as "precopy".
+std::vector<std::string> words_for(const v1::VfioMigration& migration);
+v1::VfioMigration common_to(const v1::VfioMigration& one, const v1::VfioMigration& other);
+
+// Why a guest's VFIO devices keep it from moving while it runs. Each is empty if there is no such reason. The first
+// needs no driver's word, the second takes one for each device, and the third is both, by its host's models.
+std::string why_vfio_cannot_move(const v1::VmSpec& spec, bool a_device_has_several_functions);
+std::string why_drivers_cannot_move(std::span<const v1::VfioMigration> devices);
+std::string why_vfio_cannot_move(const v1::VmSpec& spec, const google::protobuf::RepeatedPtrField<v1::VfioModel>& models);
 
 // Ends the machine type of a guest that has such devices. Controllers and agents of 0.3.0 would overlook the devices,
 // and boot the guest without them, but they place and boot no guest whose machine type they do not know.

@@ -11,6 +11,8 @@ namespace baton::qemu {
 
 // The descriptors of the shim's socket and of the guest's memory, and the name of that memory's block.
 inline constexpr const char* kShimVariable = "BATON_SHIM";
+// The descriptor of a socket on which the shim passes on VFIO devices. Without it, they are left to QEMU.
+inline constexpr const char* kDevicesVariable = "BATON_SHIM_VFIO";
 
 enum class FrameKind : uint32_t {
   // From the shim: bytes of QEMU's main channel.
@@ -28,6 +30,11 @@ enum class FrameKind : uint32_t {
   kStreamAfterPages = 5,
   // The numbers of huge pages that are mostly in use, in 4 bytes each, so that the destination can allocate them early.
   kHugePages = 6,
+
+  // In a VFIO device's own stream: the start of a batch of its initial state, more of that, and any other state.
+  kNewBatch = 16,
+  kMoreOfBatch = 17,
+  kBulk = 18,
 };
 
 // Little-endian, as is every host that runs real guests.

@@ -6,7 +6,6 @@
 // order. From the second the migration's thread takes a permit after each pass, which is how it is parked.
 //
 // It also makes a used-up quota pause the guest, as a full disk does.
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
@@ -23,19 +22,10 @@
 #include <span>
 
 #include "qemu/shim/frames.h"
-
-#define EXPORTED extern "C" __attribute__((visibility("default")))
+#include "qemu/shim/interposing.h"
 
 namespace baton::qemu {
 namespace {
-
-// The definition that this library's hides.
-template <auto function>
-auto hidden(const char* name) {
-  static std::atomic<void*> found = nullptr;
-  if (!found) found = ::dlsym(RTLD_NEXT, name);
-  return reinterpret_cast<decltype(function)>(found.load());
-}
 
 struct FileId {
   dev_t device = 0;

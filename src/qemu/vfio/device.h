@@ -20,6 +20,7 @@ struct Device {
 
   // A PCI address or a UUID. Unlike the group's number, it is the same after a reboot.
   std::string name() const { return functions.front().filename(); }
+  bool is_mediated() const { return functions.front().parent_path().parent_path().filename() == "mdev"; }
   bool operator==(const Device&) const = default;
 };
 

@@ -7,47 +7,12 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
-#include <algorithm>
-
 #include "base/system_error.h"
+#include "qemu/settings/vfio.h"
+#include "qemu/vfio/driver.h"
 
 namespace baton::qemu::vfio {
 namespace {
-
-// Debian 12's headers lack these two.
-constexpr uint64_t kPrecopyFlag = 1 << 2;
-constexpr uint32_t kPrecopyInfoV2 = 12;
-
-// A vfio_device_feature, with room for the answer.
-struct FeatureCall {
-  uint32_t size = sizeof(FeatureCall);
-  uint32_t flags = 0;
-  uint64_t answer = 0;
-};
-
-std::optional<uint64_t> ask_feature(const Descriptor& function, uint32_t flags) {
-  FeatureCall call{.flags = flags};
-  return ::ioctl(function.get(), VFIO_DEVICE_FEATURE, &call) == 0 ? std::optional(call.answer) : std::nullopt;
-}
-
-v1::VfioMigration migration_of(const std::vector<Descriptor>& functions) {
-  uint64_t flags = ~uint64_t{0};
-  for (const Descriptor& function : functions)
-    flags &= ask_feature(function, VFIO_DEVICE_FEATURE_GET | VFIO_DEVICE_FEATURE_MIGRATION).value_or(0);
-  const auto all_take = [&](uint32_t feature) {
-    return std::ranges::all_of(functions, [&](const Descriptor& function) {
-      return ask_feature(function, VFIO_DEVICE_FEATURE_PROBE | VFIO_DEVICE_FEATURE_SET | feature).has_value();
-    });
-  };
-  v1::VfioMigration migration;
-  if ((flags & VFIO_MIGRATION_STOP_COPY) == 0) return migration;
-  migration.set_stop_copy(true);
-  migration.set_p2p((flags & VFIO_MIGRATION_P2P) != 0);
-  migration.set_precopy((flags & kPrecopyFlag) != 0);
-  migration.set_reports_regrowth(migration.precopy() && all_take(kPrecopyInfoV2));
-  migration.set_logs_dma(all_take(VFIO_DEVICE_FEATURE_DMA_LOGGING_START));
-  return migration;
-}
 
 // A group's node is made anew whenever a driver takes the group.
 std::string stamp_of(const std::filesystem::path& node, const Device& device) {
@@ -71,13 +36,15 @@ Examine ask_driver(const Kernel& kernel) {
         ::ioctl(container_fd, VFIO_SET_IOMMU, VFIO_TYPE1v2_IOMMU) != 0)
       throw_system_error(
           fmt::format("the kernel will not isolate {}; see its log, and load vfio_iommu_type1", device.name()));
-    std::vector<Descriptor> functions;
+    std::optional<v1::VfioMigration> common;
     for (const std::filesystem::path& function : device.functions) {
       const std::string name = function.filename();
-      if (!functions.emplace_back(::ioctl(group.get(), VFIO_GROUP_GET_DEVICE_FD, name.c_str())))
-        throw_system_error(fmt::format("the driver of {} will not open it; see the kernel's log", name));
+      Descriptor opened{::ioctl(group.get(), VFIO_GROUP_GET_DEVICE_FD, name.c_str())};
+      if (!opened) throw_system_error(fmt::format("the driver of {} will not open it; see the kernel's log", name));
+      const v1::VfioMigration own = kernel_driver(std::move(opened), device.is_mediated())->abilities();
+      common = common_to(common.value_or(own), own);
     }
-    return migration_of(functions);
+    return common.value();
   };
 }
 

@@ -6,6 +6,8 @@
 #include <fstream>
 #include <set>
 
+#include "qemu/settings/vfio.h"
+
 namespace baton::qemu::vfio {
 namespace {
 
@@ -91,14 +93,6 @@ Candidate find_mediated(const std::string& model, const Mediated& kind, const st
   return {{model, {folder}}, group_or_leave_out(folder), kind.type};
 }
 
-void keep_common(v1::VfioMigration& common, const v1::VfioMigration& other) {
-  common.set_stop_copy(common.stop_copy() && other.stop_copy());
-  common.set_precopy(common.precopy() && other.precopy());
-  common.set_p2p(common.p2p() && other.p2p());
-  common.set_reports_regrowth(common.reports_regrowth() && other.reports_regrowth());
-  common.set_logs_dma(common.logs_dma() && other.logs_dma());
-}
-
 class Survey {
  public:
   Survey(const Kernel& kernel, const Examine& examine) : kernel_(kernel), examine_(examine) {}
@@ -134,8 +128,7 @@ class Survey {
     if (model.count() > 0 && found.hardware != model.hardware())
       leave_out("{} is {}, and the others are {}; give it a model of its own", name, found.hardware, model.hardware());
     const v1::VfioMigration migration = examine_(found.device, found.group);
-    if (model.count() == 0) *model.mutable_migration() = migration;
-    keep_common(*model.mutable_migration(), migration);
+    *model.mutable_migration() = model.count() == 0 ? migration : common_to(model.migration(), migration);
     model.set_hardware(found.hardware);
     model.set_count(model.count() + 1);
     inventory_.devices.push_back(std::move(found.device));

@@ -49,6 +49,9 @@ void Outflow::on_status(const vm::DeviceStatus& status) {
   unread_ -= stream.unread;
   stream.unread = believable ? Bytes{status.initial_bytes() + status.dirty_bytes()} : Bytes{};
   unread_ += stream.unread;
+  // A VFIO device's spec gives no size.
+  if (believable && !stream.first_copy_end && stream.first_initial.none())
+    stream.first_initial = Bytes{status.initial_bytes()};
   if (believable && !stream.first_copy_end) stream.first_copy_end = stream.read + stream.unread.count();
   stream.initial_pending = believable && status.initial_bytes() > 0;
   stream.unread_initial = believable ? Bytes{status.initial_bytes()} : Bytes{};

@@ -1,4 +1,4 @@
-// QEMU's state is one opaque, ordered stream. It passes through a window in shared memory, as that of a device does.
+// QEMU's state is one opaque, ordered stream, as is each VFIO device's. It passes through a window in shared memory.
 #pragma once
 
 #define XXH_STATIC_LINKING_ONLY
@@ -17,7 +17,8 @@ inline uint32_t stream_number(const hypervisor::SharedLayout& shared) {
 
 class Stream {
  public:
-  explicit Stream(const hypervisor::SharedLayout& shared) : window_(shared.window(stream_number(shared))) {
+  explicit Stream(const hypervisor::SharedLayout& shared) : Stream(shared, stream_number(shared)) {}
+  Stream(const hypervisor::SharedLayout& shared, uint32_t number) : window_(shared.window(number)) {
     XXH3_64bits_reset(&hash_);
   }
 
@@ -30,6 +31,16 @@ class Stream {
   }
   // That much of next() has been written, or read.
   void advance(size_t bytes) { offset_ += bytes; }
+  // Writes and hashes them. The window must have room.
+  void append(std::span<const std::byte> bytes) {
+    hash(bytes);
+    while (!bytes.empty()) {
+      const std::span<std::byte> room = next(offset_ + bytes.size());
+      std::copy_n(bytes.data(), room.size(), room.data());
+      advance(room.size());
+      bytes = bytes.subspan(room.size());
+    }
+  }
 
   // Each byte is hashed once, in order, where it leaves or enters QEMU. QEMU itself would load a flipped bit.
   void hash(std::span<const std::byte> bytes) {
@@ -42,6 +53,12 @@ class Stream {
     seal.set_step(hashed_);
     seal.set_digest(digest() ^ memory_digest);
     return seal;
+  }
+  // For a seal of several streams, which depends on their order.
+  void add_to(peer::Seal& seal) const {
+    const uint64_t own = digest();
+    seal.set_step(seal.step() + hashed_);
+    seal.set_digest(XXH3_64bits_withSeed(&own, sizeof own, seal.digest()));
   }
 
  private:
