@@ -1,5 +1,6 @@
 """The emulated machines: their network, their power, and commands on them. The emulator has AMD-V, so they have KVM."""
 
+import fcntl
 import os
 import signal
 import uuid
@@ -128,8 +129,10 @@ def power_on(machine: str) -> None:
 
 def power_off(machine: str) -> None:
     if pid := emulator_of(machine):
-        os.kill(pid, signal.SIGKILL)
-        until(f"{machine} is off", lambda: not emulator_of(machine), 60)
+        # Its command line is gone well before its files are closed, and until then no other could start.
+        with open(RUN / f"{machine}.pid", "a") as locked:
+            os.kill(pid, signal.SIGKILL)
+            fcntl.lockf(locked, fcntl.LOCK_EX)
 
 
 def freeze(machine: str) -> None:

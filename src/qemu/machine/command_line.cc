@@ -65,6 +65,8 @@ void add_vfio_devices(CommandLine& command, const Attachments& attachments, uint
     command.files.push_back({slot.node.get(), true});
     ++port;
   }
+  // The shim's channels carry only pages.
+  command.add("-global", "vfio-pci.x-migration-multifd-transfer=off");
   command.files.push_back({assignment.container().get(), true});
   command.pinned_bytes = memory_bytes + kPinnedBesidesMemory;
 }

@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// A mediated PCI accelerator for tests. It speaks the VFIO migration states, and its initial state regrows.
+// A PCI accelerator for tests. It speaks the VFIO migration states, and its initial state regrows.
 //
 // Its state is a seed, a generation of initial state, a version for each bulk block, and a few registers. Each byte of
 // the stream follows from those, and the destination checks every one. So state of any size needs little memory.
@@ -36,10 +36,13 @@ struct record {
 struct settings {
 	u32 model, initial_blocks, bulk_blocks, final_blocks;
 	u32 load_ms, transition_ms, tick_ms, regrow_every_ms;
-	// These fire once: as another device enters PRE_COPY_P2P, or as this one does.
-	u32 regrow_on_peer_p2p, regrow_on_own_p2p;
+	// These fire once: as another device enters PRE_COPY_P2P, or as this one does; that long after its initial state has
+	// all been read; and at a query with real-time priority, which Baton's first in a pause is.
+	u32 regrow_on_peer_p2p, regrow_on_own_p2p, regrow_after_read_ms, regrow_on_urgent_query;
 	// How many of the next queries fail, and of the next requests to enter PRE_COPY_P2P.
 	u32 fail_queries, refuse_stops;
+	// It fires once: the device goes to ERROR in place of PRE_COPY_P2P.
+	u32 break_on_stop;
 };
 
 struct accel {
@@ -62,6 +65,12 @@ struct accel {
 	bool greeted, superseded, sealed;
 	// A destination's last complete batch of initial state, and how many it has loaded.
 	u32 loaded_generation, loads;
+	// When its initial state was last read to the end, when it stopped running, and when it last finished a load.
+	unsigned long read_at, stopped_at, loaded_at;
+	// On a destination: that load had not ended when the source's device stopped running.
+	bool loaded_in_pause;
+	// The pages of the ring that it has written since its log was last read.
+	unsigned long written;
 };
 
 // Every device. Its lock is taken before a device's own.
@@ -69,6 +78,7 @@ extern struct list_head accels;
 extern struct mutex accels_lock;
 extern const struct vfio_device_ops device_operations;
 extern const struct vfio_migration_ops migration_operations;
+extern const struct vfio_log_ops log_operations;
 
 void tick(struct work_struct *work);
 void close_stream(struct accel *a);

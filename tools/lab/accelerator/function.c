@@ -20,11 +20,17 @@ void tick(struct work_struct *work)
 
 		if (!vfio_dma_rw(&a->vfio, r->ring + 4 * RING_SLOT(next), (void *)&next, 4, true)) {
 			r->ticks = next;
+			a->written |= 1ul << next % RING_PAGES;
 			a->versions[block]++;
 			__set_bit(block, a->dirty);
 		}
 		if (a->set.regrow_every_ms && jiffies_to_msecs(jiffies - a->regrew_at) >= a->set.regrow_every_ms)
 			regrow(a);
+		if (a->set.regrow_after_read_ms && a->file && a->initial_done > a->set.initial_blocks &&
+		    jiffies_to_msecs(jiffies - a->read_at) >= a->set.regrow_after_read_ms) {
+			a->set.regrow_after_read_ms = 0;
+			regrow(a);
+		}
 	}
 	schedule_delayed_work(&a->tick, msecs_to_jiffies(max(a->set.tick_ms, 1u)));
 }

@@ -4,6 +4,7 @@
 #include <linux/delay.h>
 #include <linux/file.h>
 #include <linux/module.h>
+#include <linux/sched/rt.h>
 
 #include "accel.h"
 
@@ -72,6 +73,7 @@ static bool next_record(struct accel *a)
 		put_record(a, a->initial_done < a->set.initial_blocks ? INITIAL : INITIAL_END, a->initial_done,
 			   a->stream_generation);
 		a->initial_done++;
+		a->read_at = jiffies;
 	} else if (block < a->set.bulk_blocks && (last || a->readable_bulk)) {
 		a->readable_bulk -= !!a->readable_bulk;
 		__clear_bit(block, a->dirty);
@@ -80,7 +82,7 @@ static bool next_record(struct accel *a)
 		put_record(a, FINAL, a->final_done++, a->registers.sum);
 	} else if (last && !a->sealed) {
 		a->sealed = true;
-		put_record(a, SEAL, 0, digest(a));
+		put_record(a, SEAL, jiffies_to_msecs(jiffies - a->stopped_at), digest(a));
 	} else {
 		return false;
 	}
@@ -124,6 +126,8 @@ static long stream_ioctl(struct file *file, unsigned int command, unsigned long 
 		return -EIO;
 	}
 	if (a->state == VFIO_DEVICE_STATE_PRE_COPY) {
+		if (rt_task(current) && xchg(&a->set.regrow_on_urgent_query, 0))
+			regrow(a);
 		if (take_regrowth(a)) {
 			a->superseded = true;
 			reinit = a->vfio.precopy_info_v2;
@@ -183,6 +187,7 @@ static bool load_record(struct accel *a)
 		msleep(a->set.load_ms);
 		a->loaded_generation = h->version;
 		a->loads++;
+		a->loaded_at = jiffies;
 		return h->index == a->set.initial_blocks;
 	case BULK:
 		if (h->index < a->set.bulk_blocks)
@@ -191,6 +196,8 @@ static bool load_record(struct accel *a)
 	case FINAL:
 		return h->index == a->final_done++;
 	case SEAL:
+		// Its index is how long the source's device had been stopped.
+		a->loaded_in_pause = jiffies_to_msecs(jiffies - a->loaded_at) < h->index;
 		a->registers = h->registers;
 		a->sealed = h->version == digest(a) && a->final_done == a->set.final_blocks &&
 			    a->loaded_generation == h->registers.generation;
@@ -281,6 +288,12 @@ static struct file *step(struct accel *a, enum vfio_device_mig_state next)
 		a->set.refuse_stops--;
 		return ERR_PTR(-EBUSY);
 	}
+	if (next == VFIO_DEVICE_STATE_PRE_COPY_P2P && xchg(&a->set.break_on_stop, 0)) {
+		a->state = VFIO_DEVICE_STATE_ERROR;
+		return ERR_PTR(-EIO);
+	}
+	if (runs(a))
+		a->stopped_at = jiffies;
 	if (next == VFIO_DEVICE_STATE_PRE_COPY_P2P && xchg(&a->set.regrow_on_own_p2p, 0))
 		regrow(a);
 	if (next == VFIO_DEVICE_STATE_STOP_COPY && a->file)
