@@ -13,6 +13,14 @@ namespace baton::qemu {
 inline constexpr const char* kShimVariable = "BATON_SHIM";
 // The descriptor of a socket on which the shim passes on VFIO devices. Without it, they are left to QEMU.
 inline constexpr const char* kDevicesVariable = "BATON_SHIM_VFIO";
+// The descriptor on which it is asked to reclaim memory.
+inline constexpr const char* kReclaimVariable = "BATON_SHIM_RECLAIM";
+
+// In QEMU's address space.
+struct AddressRange {
+  void* begin;
+  uint64_t length;
+};
 
 enum class FrameKind : uint32_t {
   // From the shim: bytes of QEMU's main channel.
