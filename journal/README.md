@@ -104,6 +104,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md), [promise-checks](promise-checks.md)
 - [emulating-a-network](emulating-a-network.md): delay, loss and tenants without netem, checked with plain TCP
 - [vfio-devices](vfio-devices.md): starting guests with real devices, and giving each device to one guest
+- [moving-vfio-devices](moving-vfio-devices.md): Baton drives the devices itself, in place of following QEMU's trace events
 - [the-lab](the-lab.md): KVM, NFS and real reboots with no hardware, and what Debian 13 took
 - [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped
 - [full-runs](full-runs.md): each full run of the tests, and what failed in it

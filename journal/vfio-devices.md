@@ -1,7 +1,7 @@
 # Starting guests that have VFIO devices
 
 **The problem.** Baton exists for guests with passthrough accelerators, and a spec could not name one. This is the first half: such a guest starts, keeps its
-devices, and restarts elsewhere. It does not move yet. No physical device has been tried.
+devices, and restarts elsewhere. [Moving it](moving-vfio-devices.md) came later. No physical device has been tried.
 
 | Choice | Instead of | Why |
 | --- | --- | --- |

@@ -16,8 +16,8 @@
 #include "qemu/machine/machine.h"
 #include "qemu/name_check.h"
 #include "qemu/pages/leaving_pages.h"
-#include "qemu/pause_cost.h"
 #include "qemu/pages/stream.h"
+#include "qemu/pause_cost.h"
 
 namespace baton::qemu {
 

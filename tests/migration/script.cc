@@ -39,8 +39,7 @@ Transcript Script::attempt_is(const std::string& state, const std::string& more)
 }
 
 Transcript Script::record_is(const std::string& fields) {
-  auto view = parse<cluster::RecordView>(
-      "record { last_attempt: 3 spec { memory_bytes: 4096 devices { count: 1 model: 'a1' } } " + fields + "}");
+  auto view = parse<cluster::RecordView>("record { last_attempt: 3 spec { " + spec_ + " } " + fields + "}");
   view.set_revision(++revision_);
   view.mutable_record()->set_running_run(facts_.run.value);
   view.mutable_record()->mutable_spec()->set_backend(backend_);

@@ -45,6 +45,7 @@ class Script {
   Flow& flow() { return flow_; }
   HostFacts& facts() { return facts_; }
   // For the records that follow.
+  void set_spec(std::string fields) { spec_ = std::move(fields); }
   void set_backend(std::string backend) { backend_ = std::move(backend); }
   void set_disk(std::string image) { disk_ = std::move(image); }
   const cluster::Change& change() const { return change_; }
@@ -68,6 +69,7 @@ class Script {
   Flow flow_{.ordinary_rate = {1e8}, .pause_rate = {1e8}, .best_rate = {1e8}, .round_trip = 1ms};
   Time now_ = Time{} + 1h;
   uint64_t revision_ = 0;
+  std::string spec_ = "memory_bytes: 4096 devices { count: 1 model: 'a1' }";
   std::string backend_;
   std::string disk_;
   cluster::Change change_;

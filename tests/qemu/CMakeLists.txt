@@ -13,4 +13,5 @@ add_dependencies(qemu_test baton-qemu)
 string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)
 target_compile_definitions(qemu_test PRIVATE BATON_SANITIZED=${sanitized})
 
-baton_test(vfio_test SOURCES vfio/assignment_test.cc vfio/inventory_test.cc USES baton_qemu)
+baton_test(vfio_test SOURCES vfio/assignment_test.cc vfio/function_test.cc vfio/inventory_test.cc vfio/live_test.cc
+           USES baton_qemu)

@@ -73,25 +73,33 @@ class AcceleratedGuest:
         lines = on(self.host, f"for folder in {self.folders()}; do cat $folder/status; done").stdout.splitlines()
         return [json.loads(line) for line in lines]
 
+    def ask(self) -> tuple[int, int, int] | None:
+        return ask_batons_guest(self.host, self.name)
+
     def check(self) -> list[dict[str, int]]:
         """It has run on since the last check, with the same devices, and has found no wrong register or lost DMA."""
-        host = self.host
-        rounds, errors, count = until(f"{self.name} answers", lambda: ask_batons_guest(host, self.name), 200)
+        rounds, errors, count = until(f"{self.name} answers", self.ask, 200)
         statuses = self.statuses()
         seeds = [status["seed"] for status in statuses]
-        if self.seeds and not set(seeds) & set(self.seeds) and rounds < self.rounds and not self.was_restarted():
+        if self.seeds and not set(seeds) & set(self.seeds) and rounds < self.rounds and not self.restarts():
             raise Spoiled(f"{self.name} has reset by itself")
         assert (errors, count) == (0, self.count), f"{errors} errors, with {count} devices"
         assert rounds >= self.rounds and seeds == (self.seeds or seeds), "it or a device has lost its state"
         self.rounds, self.seeds = rounds, seeds
         return statuses
 
-    def was_restarted(self) -> bool:
-        return any("vm_restarted" in line for line in events_about(self.name))
+    def restarts(self) -> int:
+        return sum("vm_restarted" in line for line in events_about(self.name))
 
     def check_as_new(self) -> None:
         self.rounds, self.seeds = 0, []
         self.check()
+
+    def boot_on_qemu_11(self) -> None:
+        baton("vm", "stop", self.name, "--force")
+        baton("migrate", self.name, "--to", FIRST_HOST)
+        baton("vm", "start", self.name)
+        self.check_as_new()
 
     def copies(self) -> list[str]:
         """The hosts that have a QEMU for it."""

@@ -92,8 +92,12 @@ def fit_card(host: str) -> None:
     (RUN / f"{host}.card").touch()
 
 
+def has_card(host: str) -> bool:
+    return (RUN / f"{host}.card").exists()
+
+
 def card_flags(host: str) -> list[str]:
-    if not (RUN / f"{host}.card").exists():
+    if not has_card(host):
         return []
     behind_iommu = "disable-legacy=on,iommu_platform=on"
     return f"""-device intel-iommu -netdev tap,id=card,ifname={host}-card,script=no,downscript=no

@@ -51,10 +51,9 @@ class BlockerList {
     if (std::string why = qemu::why_vfio_cannot_move(record_.spec(), vm_.owner->spec().vfio_models());
         !why.empty() && !has_no_process(record_)) {
       list_.push_back(
-          {Blocker::kRefuses,
-           failure_of(v1::REASON_VM_BLOCKED, std::move(why),
-                      "stop it and move it then, or let drains restart it: `baton vm set " + vm_.name +
-                          " --when-stuck restart`")});
+          {Blocker::kRefuses, failure_of(v1::REASON_VM_BLOCKED, std::move(why),
+                                         "stop it and move it then, or let drains restart it: `baton vm set " +
+                                             vm_.name + " --when-stuck restart`")});
     }
     if (const auto* obstacle = reports_.claim_obstacle(vm_))
       add(Blocker::kDooms, v1::REASON_PEER_LOST, obstacle->why());

@@ -28,6 +28,7 @@ Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
       lineage_(record.lineage()),
       source_(record.owner()),
       stop_time_(hypervisor::stop_time(record.spec())),
+      time_to_pin_(hypervisor::time_to_pin(record.spec())),
       is_real_guest_(hypervisor::is_real_guest(record.spec())),
       arrivals_(record.spec(), host.largest_device_window, host.tick),
       responder_(attempt_.value, arrivals_.devices()),
@@ -393,7 +394,8 @@ Time Destination::watch_process(Time now, Actions& actions) {
   if (stage_ >= Stage::kStarting) return kNever;
   if (now < next_look_) return next_look_;
   const Duration longest = is_real_guest_ ? hypervisor::kLongestSilenceOfQemu : kLongestSilence;
-  const Duration patience = std::clamp(deadline_ / 6, kShortestSilence, longest);
+  const Duration patience =
+      std::clamp(deadline_ / 6, kShortestSilence, longest) + (stage_ == Stage::kLaunching ? time_to_pin_ : 0s);
   next_look_ = now + patience / kLooksInASilence;
   // The first look after an event finds that event.
   if (++silent_looks_ == 2) ping(actions);

@@ -155,6 +155,7 @@ class Destination {
   uint64_t lineage_;
   HostName source_;
   Duration stop_time_;
+  Duration time_to_pin_;
   bool is_real_guest_;
   bool source_writes_claims_ = false;
   bool claims_first_ = false;

@@ -29,7 +29,8 @@ v1::VfioMigration common_to(const v1::VfioMigration& one, const v1::VfioMigratio
 // needs no driver's word, the second takes one for each device, and the third is both, by its host's models.
 std::string why_vfio_cannot_move(const v1::VmSpec& spec, bool a_device_has_several_functions);
 std::string why_drivers_cannot_move(std::span<const v1::VfioMigration> devices);
-std::string why_vfio_cannot_move(const v1::VmSpec& spec, const google::protobuf::RepeatedPtrField<v1::VfioModel>& models);
+std::string why_vfio_cannot_move(const v1::VmSpec& spec,
+                                 const google::protobuf::RepeatedPtrField<v1::VfioModel>& models);
 
 // Ends the machine type of a guest that has such devices. Controllers and agents of 0.3.0 would overlook the devices,
 // and boot the guest without them, but they place and boot no guest whose machine type they do not know.

@@ -1,4 +1,4 @@
-// Guests with real devices go only where enough are free, and do not move while they run.
+// Guests with real devices go only where enough are free, and move while they run only if their drivers allow.
 #include <fmt/core.h>
 
 #include "qemu/settings/settings.h"
@@ -95,13 +95,13 @@ TEST_F(VfioTest, AFencedHostsGuestsRestartWhereDevicesAreFreeOrWaitForSome) {
   EXPECT_EQ((std::set{record("x").owner(), record("y").owner()}), (std::set<std::string>{"b", "c"}));
 }
 
-TEST_F(VfioTest, ADryRunAMigrationAndADrainAllRefuseARunningGuestWithNoAttempt) {
+TEST_F(VfioTest, ADryRunAMigrationAndADrainAllRefuseAGuestWhoseDevicesCannotMove) {
   for (const char* name : {"a", "b"}) add_qemu_host(name, "name: 'gpu' count: 2");
   ASSERT_EQ(create("vm", gpus(2), "a"), "");
   add_vm("plain", "a", parse<v1::VmSpec>(spec("")));
   const v1::Failure why = call(&Api::get_vm, named("vm"))->blockers().at(0);
   EXPECT_EQ(why.reason(), v1::REASON_VM_BLOCKED);
-  EXPECT_THAT(why.detail(), HasSubstr("VFIO devices"));
+  EXPECT_THAT(why.detail(), HasSubstr("VFIO devices have a driver that cannot save"));
 
   const v1::Drain dry_run = call(&Api::start_drain, "selector { hosts: 'a' } dry_run: true").value();
   ASSERT_EQ(dry_run.blockers_size(), 1);
@@ -170,6 +170,50 @@ TEST_F(VfioTest, ARunningGuestsStateFitsOnlyTheSameHardwareAndTag) {
   EXPECT_THAT(refusal("tag"), HasSubstr("vfio:gpu/15b3:101e/one"));
   EXPECT_THAT(refusal("card"), HasSubstr("vfio:gpu/15b3:101e/one"));
   EXPECT_EQ(refusal("same"), "");
+}
+
+TEST_F(VfioTest, AGuestIsRefusedBeforehandForWhatItsDriversLack) {
+  struct Case {
+    std::string offers;
+    int count;
+    std::string refusal;
+    std::string hardware = "15b3:101e";
+  };
+  const std::string mlx5 = "precopy: true p2p: true reports_regrowth: true logs_dma: true";
+  const std::vector<Case> cases{
+      {mlx5, 8, ""},
+      {mlx5, 1, "several PCI functions", "10de:20b0+10de:10f7"},
+      {"p2p: true logs_dma: true", 2, ""},
+      {"precopy: true reports_regrowth: true logs_dma: true", 1, ""},
+      {"precopy: true reports_regrowth: true logs_dma: true", 2, "lack P2P"},
+      {"precopy: true p2p: true logs_dma: true", 1, "PRECOPY_INFOv2"},
+      {"p2p: true", 1, "no log of their DMA"},
+      {"p2p: true mediated: true", 2, ""},
+  };
+  for (int number = 0; const Case& each : cases) {
+    const std::string name = fmt::format("n{}", number++);
+    add_qemu_host(name, fmt::format("name: 'gpu' count: 8 hardware: '{}' migration {{ stop_copy: true {} }}",
+                                    each.hardware, each.offers));
+    ASSERT_EQ(create(name, gpus(each.count), name), "");
+    const v1::Vm vm = call(&Api::get_vm, named(name)).value();
+    const auto refusal = std::ranges::find(vm.blockers(), v1::REASON_VM_BLOCKED, &v1::Failure::reason);
+    ASSERT_EQ(refusal == vm.blockers().end(), each.refusal.empty()) << name;
+    if (!each.refusal.empty()) EXPECT_THAT(refusal->detail(), HasSubstr(each.refusal));
+  }
+}
+
+TEST_F(VfioTest, ARunningGuestGoesOnlyWhereItsDriversOfferAsMuch) {
+  const std::string model = "name: 'gpu' count: 2 migration { stop_copy: true p2p: true precopy: true mediated: true ";
+  add_qemu_host("a", model + "reports_regrowth: true }");
+  add_qemu_host("better", model + "reports_regrowth: true logs_dma: true }");
+  add_qemu_host("older", model + "}");
+  ASSERT_EQ(create("vm", gpus(2), "a"), "");
+  EXPECT_THAT(std::string(call(&Api::start_migration, "vm: 'vm' destination: 'older'").status().message()),
+              HasSubstr("vfio:gpu+regrowth"));
+  start_drain("selector { hosts: 'a' }");
+  complete_all();
+  EXPECT_EQ(record("vm").owner(), "better");
+  EXPECT_EQ(used_on("better"), 2);
 }
 
 }  // namespace

@@ -83,7 +83,7 @@ def failing() -> None:
         set_everywhere()
         guest.steer(break_on_stop={1: 1})
         say(summary_of(guest.migrate("host-2")))
-        until("its restart has been reported", guest.was_restarted, 200)
+        until("its restart has been reported", guest.restarts, 200)
         say(baton("vm", "show", guest.name).stdout)
         guest.check_as_new()
 

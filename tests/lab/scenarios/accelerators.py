@@ -1,5 +1,5 @@
 """Guests with several test accelerators start under KVM, and check those devices' registers and DMA. They keep them while
-their agent restarts, are refused a live migration, have the same ones after their host has rebooted, and restart with
+their agent restarts, have the same ones after their host has rebooted, and restart with
 another host's once theirs has lost its power."""
 
 from typing import Any
@@ -72,10 +72,6 @@ def main() -> None:
     assert not set(devices_of("host-0", "extra")) & set(sum(devices.values(), []))
     baton("vm", "delete", "extra")
 
-    for words in (("migrate", "small"), ("drain", "host-0", "--dry-run")):
-        refused = baton(*words, check=False)
-        say(gist(refused))
-        assert refused.returncode != 0 and "VFIO devices" in refused.stdout
     for name in GUESTS:
         rounds_after(rounds[name], name, "host-0")
         assert show("vm", name)["started_from"] == "boot"

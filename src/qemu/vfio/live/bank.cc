@@ -19,20 +19,24 @@ namespace {
 
 constexpr Duration kLongestSilence = hypervisor::kLongestSilenceOfQemu;
 
-// A failure has closed the device's stream, which leaves a second try less to do.
+// Returns the driver's first refusal, if any. A device that still has its state is asked again for a while, since its
+// guest would be lost with it.
 std::string insist(Function& function, Activity activity) {
-  try {
-    function.enter(activity);
-    return "";
-  } catch (const StateLost&) {
-    throw;
-  } catch (const std::runtime_error& first) {
+  constexpr int kMostTries = 100;
+  constexpr Duration kBetweenTries = 50ms;
+  std::string refusal;
+  for (int tries = 1;; ++tries) {
     try {
       function.enter(activity);
-    } catch (const std::runtime_error& second) {
-      throw StateLost(second.what());
+      return refusal;
+    } catch (const StateLost&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      if (refusal.empty()) refusal = error.what();
     }
-    return first.what();
+    if (tries > 1 && function.runs()) return refusal;
+    if (function.is_broken() || tries == kMostTries) throw StateLost(refusal);
+    if (tries > 1) std::this_thread::sleep_for(kBetweenTries);
   }
 }
 

@@ -38,9 +38,9 @@ void Function::enter(Activity activity) try {
 
 // A running guest may reset its device, which ends the stream. Nothing may while the guest is stopped.
 void Function::notice_reset() {
-  const State before = std::exchange(state_, driver_->state());
-  if (before == state_) return;
-  if (before != State::kRunning && before != State::kPrecopy) throw StateLost("lost its state while it was stopped");
+  const bool ran = runs();
+  if (const State before = std::exchange(state_, driver_->state()); before == state_) return;
+  if (!ran) throw StateLost("lost its state while it was stopped");
   if (saving_) throw std::runtime_error("was reset");
 }
 
@@ -133,7 +133,8 @@ Function::Piece Function::read(size_t room, bool initial_only) {
   Saving& saving = *saving_;
   const bool is_initial = saving.declared && !is_last;
   saving.buffer.resize(kLargestRead);
-  const size_t most = std::min({room - sizeof(FrameHeader), kLargestRead, is_initial ? saving.left.initial_bytes : room});
+  const size_t most =
+      std::min({room - sizeof(FrameHeader), kLargestRead, is_initial ? saving.left.initial_bytes : room});
   const std::span<std::byte> into = std::span(saving.buffer).first(most);
   size_t length = 0;
   for (size_t more = 1; more > 0 && length < most; length += more) more = driver_->read(into.subspan(length));
@@ -141,7 +142,8 @@ Function::Piece Function::read(size_t room, bool initial_only) {
 
   Piece piece;
   if (length > 0) {
-    const FrameKind initial = std::exchange(saving.batch_is_new, false) ? FrameKind::kNewBatch : FrameKind::kMoreOfBatch;
+    const FrameKind initial =
+        std::exchange(saving.batch_is_new, false) ? FrameKind::kNewBatch : FrameKind::kMoreOfBatch;
     piece.frames.add_frames(is_initial ? initial : FrameKind::kBulk, into.first(length));
   }
   const bool ran_dry = length < most;

@@ -42,6 +42,9 @@ class Function {
 
   // The stream goes on between running and quiet, and on into stopped. Leaving that ends it, as does any failure.
   void enter(Activity activity);
+  bool runs() const { return state_ == State::kRunning || state_ == State::kPrecopy; }
+  // Only a reset would bring it back.
+  bool is_broken() const { return state_ == State::kError; }
   // The shortest change of state so far.
   Duration time_to_change() const { return time_to_change_.value_or(Duration{}); }
 

@@ -89,7 +89,8 @@ void Receiver::finish(const peer::Finish& finish) {
   if (stage_ != Stage::kLoading || std::cmp_not_equal(finish.stream_ends_size(), devices_.size()))
     throw handover::CorruptState(kDamaged);
   stage_ = Stage::kFinished;
-  for (int number = 0; Device& device : devices_) device.landed = std::max(device.landed, finish.stream_ends(number++));
+  for (int number = 0; Device & device : devices_)
+    device.landed = std::max(device.landed, finish.stream_ends(number++));
 }
 
 bool Receiver::have_loaded_all() const {

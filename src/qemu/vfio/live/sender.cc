@@ -103,6 +103,11 @@ void Sender::resume() {
   look_at_ = Time::clock::now();
 }
 
+void Sender::suspend() {
+  bank_.forget_trouble();
+  bank_.bring_to(Activity::kStopped);
+}
+
 void Sender::save() {
   BATON_CHECK(stage_ == Stage::kPaused);
   stage_ = Stage::kStopping;

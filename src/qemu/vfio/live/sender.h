@@ -38,13 +38,23 @@ class Sender final : public handover::Sender {
   void read(const vm::Read& read) override;
   void throttle(uint32_t /*percent*/) override {}
   void resume() override;
-  void suspend() override { bank_.bring_to(Activity::kStopped); }
+  void suspend() override;
   void save() override;
   std::optional<vm::Stopped> saved() override;
   void prepare_to_stop() override { stage_ = Stage::kAboutToPause; }
 
  private:
-  enum class Stage { kIdle, kPrecopy, kAboutToPause, kAwaitingVcpus, kAsking, kQuieting, kPaused, kStopping, kStopCopy };
+  enum class Stage {
+    kIdle,
+    kPrecopy,
+    kAboutToPause,
+    kAwaitingVcpus,
+    kAsking,
+    kQuieting,
+    kPaused,
+    kStopping,
+    kStopCopy
+  };
 
   struct Device {
     Stream stream;

@@ -1,0 +1,49 @@
+# Moving guests that have VFIO devices
+
+**The problem.** Baton's ledger and gate had met only simulated devices. QEMU puts real ones into its one stream, and its acknowledgment names no device.
+When a device regrows at the wrong moment, QEMU 10 pauses the guest for the whole load, and 11.1 does that or fails. No physical device has been tried.
+
+## Two designs
+
+**Follow QEMU.** A Python relay fed a ledger from both QEMUs' trace events, held the vCPU threads by `ptrace`, and asked the devices through borrowed descriptors. It worked: 39 of 40 moves of
+4 regrowing devices had equal state and no load in the pause, and one QEMU fell silent. It was a throwaway, and is not in this repository.
+
+**Take the devices from QEMU.** By then QEMU had a preloaded library, for naming dirty pages. That now also passes each device's descriptor to `baton-qemu`, and answers three of QEMU's
+ioctls itself, so that QEMU sees a device with an empty stream which obeys at once. Baton changes the states, and reads and writes the streams. This one is kept.
+
+| | Follow QEMU, as measured with the relay | Take the devices |
+| --- | --- | --- |
+| Rests on | Trace events, which are no stable interface, and differ between 10 and 11.1 | The kernel's interface, and QEMU's use of `ioctl` |
+| To the agent | Devices with offsets and no windows: a second kind in the scheduler and the destination | A stream with a window, as a simulated device has. The ledger, gate and stall detector needed no change |
+| Loads | One after another, blocking the stream and the monitor: four of 2 s took 8.3 s | Side by side |
+| Stopping | One after another: 442 ms for 16 devices of 5 ms a change, and 623 ms to abandon | Side by side |
+| An undo sends nothing again | Only before QEMU's `stop` | Until stop-copy, so also once all devices are quiet |
+| A device that declines to stop | QEMU resets it, and the guest runs on without its state | It keeps its state, and the attempt ends |
+| A cancel | Starts the devices of a paused guest | Changes nothing |
+| QEMU's threshold, and 11.1's legacy mode | Each must be steered | Neither matters |
+
+So no events of QEMU's are parsed. `fuzz_vfio_devices` has a driver that answers anything, and a source that sends anything.
+The cost is that Baton must keep QEMU's orders itself. They were read in QEMU 10.0.2 and 11.1.4:
+
+- A quiet device may still write to memory and raise interrupts. So the last reading of the dirty logs, and the fetching of the vCPUs' registers, wait for `STOP_COPY`.
+- On the destination a device takes its whole stream, then QEMU restores its configuration space, and only then does it leave `RESUMING`.
+- Devices run before the vCPUs. But a guest that QEMU refuses to run goes back to its source, and devices that had run might have sent packets. So QEMU first activates the disks, which is the part that it may refuse.
+
+## Smaller choices
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| A growth of the stop-copy size by over half a batch, once all are quiet, undoes the pause | Leaving it to the watchdog | mlx5 reports nothing in `PRE_COPY_P2P`, and a load that fits the budget would have gone unseen. A growth that proves innocent is allowed for from then on |
+| The streams have frames that tell initial state from bulk | The driver's bytes alone | A load of initial state would have passed for a slow rate of bulk, and refused the guest |
+| The prediction uses the shortest change of state so far, and this migration's undone pauses | The longest, or the latest | One slow moment would refuse the guest for good, since only a pause measures again |
+| A guest's devices are stopped and started once before it boots | Knowing nothing until the first pause | A device with no precopy has no other change of state to time |
+| The guest's memory is shared, and allocated in huge pages before QEMU starts | Private memory, as at first | Pages go from shared memory, and pinned ones cannot be joined later. A destination is given 2 s a GB for that |
+| A kernel that cannot report regrowth is refused | Treating its dirty bytes as initial | A busy device would never have opened the gate |
+
+## What went wrong
+
+- QEMU 10 sends devices' state over multifd by itself once multifd is on, and the first pause ended on an unknown packet. That is now turned off.
+- The next moves, from 10.0.13 to 11.1.4, were rejected, and the devices were the first suspect. It was `virtio-rng`: since 10.0.13 every virtio queue has 1,024 entries, and 11.1 refuses more than its own.
+  That holds for any guest that booted on such a QEMU, so the lab's boot on 11.1, and go to 10 and back.
+- Debian's kernel lacks the bitmap through which a driver reports its DMA log, so the test driver answers that ioctl itself. QEMU's side of it is the real one.
+- The lab could switch a host on before its last emulator had let go of its files, and the host then stayed off.
