@@ -129,7 +129,8 @@ def next_host(host: str) -> str:
 
 
 def summary_of(migration: Any) -> str:
-    counts = migration["tally"]
+    if not (counts := migration.get("tally")):
+        return f"{migration['source']} to {migration['destination']}: {migration['state'].lower()} with no attempt"
     return (
         f"{migration['source']} to {migration['destination']}: {migration['state'].lower()} in {migration['attempts']} "
         f"attempts; {counts['regrowths']} regrowths, {counts['stale_acks']} stale answers, {counts['pauses_undone']} "
