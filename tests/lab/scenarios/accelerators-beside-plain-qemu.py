@@ -15,7 +15,7 @@ LOAD_MS = 3000
 DEADLINE_S = 40
 # QEMU stops its devices one by one, and Baton all at once.
 BETWEEN = {"plain": {"regrow_on_peer_p2p": {0: 1, 1: 1}}, "Baton": {"regrow_on_urgent_query": {0: 1}}}
-MOMENTS = {
+MOMENTS: dict[str, dict[str, dict[int, int]] | None] = {
     "never": {},
     "with its answer in flight": {"regrow_after_read_ms": {0: LOAD_MS // 2}},
     "between the decision and the stop": None,

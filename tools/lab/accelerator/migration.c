@@ -309,8 +309,11 @@ static void tell_peers_of_p2p(struct accel *self)
 
 	guard(mutex)(&accels_lock);
 	list_for_each_entry(a, &accels, node) {
+		// A device holds its lock throughout a slow change of state, and others must not queue behind that.
+		if (a == self || !READ_ONCE(a->set.regrow_on_peer_p2p))
+			continue;
 		guard(mutex)(&a->lock);
-		if (a != self && a->state == VFIO_DEVICE_STATE_PRE_COPY && xchg(&a->set.regrow_on_peer_p2p, 0))
+		if (a->state == VFIO_DEVICE_STATE_PRE_COPY && xchg(&a->set.regrow_on_peer_p2p, 0))
 			regrow(a);
 	}
 }
