@@ -60,7 +60,7 @@ void Function::set_state(State state) {
 Estimate Function::begin_saving() {
   BATON_CHECK(!saving_);
   enter(Activity::kRunning);
-  saving_.emplace();
+  saving_ = Saving{};
   enter(Activity::kRunning);
   return query();
 }
