@@ -35,7 +35,7 @@ std::string insist(Function& function, Activity activity) {
       if (refusal.empty()) refusal = error.what();
     }
     if (tries > 1 && function.runs()) return refusal;
-    if (function.is_broken() || tries == kMostTries) throw StateLost(refusal);
+    if (function.is_broken() || tries == kMostTries) throw StateLost("has lost the guest's state: it " + refusal);
     if (tries > 1) std::this_thread::sleep_for(kBetweenTries);
   }
 }
