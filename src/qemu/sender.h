@@ -18,6 +18,7 @@
 #include "qemu/pages/leaving_pages.h"
 #include "qemu/pages/stream.h"
 #include "qemu/pause_cost.h"
+#include "qemu/unsent_state.h"
 
 namespace baton::qemu {
 
@@ -89,6 +90,7 @@ class Sender final : public handover::Sender {
   vm::DeviceStatus& report();
 
   Machine& machine_;
+  UnsentState unsent_{machine_.disks(), machine_.syncs(), machine_.monitor()};
   const hypervisor::SharedLayout& shared_;
   std::optional<Stream> stream_;
   Mode mode_ = Mode::kIdle;

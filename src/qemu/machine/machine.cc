@@ -98,7 +98,8 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
       nics_(nics_for(arguments.vm, spec_.qemu())),
       memory_(memory_for(spec_)),
       images_(arguments.image_dir, arguments.vm, spec_.qemu(), incoming),
-      disks_(*images_.files()),
+      disks_(*images_.files(), spec_.qemu()),
+      clock_(spec_.qemu().guest_agent() ? std::make_optional<ClockSetter>(arguments.vm, incoming) : std::nullopt),
       vfio_(arguments.vm, spec_.qemu(), vfio_host(arguments)),
       process_(command_line(device_port, incoming)),
       monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)),
@@ -125,6 +126,7 @@ CommandLine Machine::command_line(int device_port, bool incoming) const {
   Attachments attachments{.console = console_.far_end(), .device_port = device_port, .memory = memory_->fd()};
   attachments.images = *images_.files();
   attachments.disks = disks_.all();
+  if (clock_) attachments.guest_agent = clock_->far_end();
   attachments.vfio = &vfio_;
   attachments.vfio_is_lent = loan_.is_wanted();
   for (const Nic& nic : nics_) attachments.taps.push_back(nic.tap());
@@ -155,6 +157,7 @@ void Machine::watch(hypervisor::Poller& poller) const {
   }
   syncs_.watch(poller);
   heard_errors_.watch(poller);
+  if (clock_) clock_->watch(poller);
   flusher_.watch(poller);
   if (needs_cont()) poller.wake_by(std::max(continue_at_, Time::clock::now()));
   poller.wake_by(guest_announces_at_);
@@ -201,6 +204,7 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   if (syncs_.take_failures(poller)) heard_errors_.on_failure();
   if (poller.ready(monitor_.fd())) read_monitor();
   heard_errors_.on_wake();
+  if (clock_ && poller.ready(clock_->fd())) clock_->on_readable(std::chrono::system_clock::now());
   flusher_.on_wake(poller);
   throttle_.on_wake(running());
   bank_.on_wake(/*vcpus_are_stopped=*/!running_ && !continuing_);
@@ -406,6 +410,7 @@ void Machine::on_event(const std::string& name, const nlohmann::json& data) {
   }
   if (name != "RESUME" && name != "STOP") return;
   running_ = name == "RESUME";
+  if (running_ && clock_) clock_->on_running(std::chrono::system_clock::now());
   if (running_) return history_.on_running();
   console_.flush();
   if (stopping_) return history_.on_stopped();

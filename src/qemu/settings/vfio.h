@@ -32,10 +32,6 @@ std::string why_drivers_cannot_move(std::span<const v1::VfioMigration> devices);
 std::string why_vfio_cannot_move(const v1::VmSpec& spec,
                                  const google::protobuf::RepeatedPtrField<v1::VfioModel>& models);
 
-// Ends the machine type of a guest that has such devices. Controllers and agents of 0.3.0 would overlook the devices,
-// and boot the guest without them, but they place and boot no guest whose machine type they do not know.
-inline constexpr std::string_view kVfioMachine = "+vfio";
-
 uint64_t count_vfio_devices(const v1::QemuSettings& settings);
 // Empty if there is none.
 std::string problem_with_vfio(const v1::QemuSettings& settings);

@@ -21,6 +21,7 @@
 #include <cstring>
 #include <span>
 
+#include "qemu/shim/flash.h"
 #include "qemu/shim/frames.h"
 #include "qemu/shim/interposing.h"
 
@@ -255,6 +256,7 @@ EXPORTED int fallocate(int fd, int mode, off_t offset, off_t length) {
 }
 
 EXPORTED ssize_t pwrite64(int fd, const void* bytes, size_t size, off64_t offset) {
+  if (leaves_flash_as_it_is(fd, bytes, size, offset)) return static_cast<ssize_t>(size);
   return with_quota_as_full_disk(hidden<::pwrite64>("pwrite64")(fd, bytes, size, offset));
 }
 
