@@ -12,17 +12,19 @@ from lab.machines import await_boot, on, power_off, power_on
 from lab.scenario import check, say
 
 SYSTEMS = "debian-13,debian-13-qemu-11,debian-13-qemu-11"
-# Each begins as a device at that end enters that VFIO state. It lasts for a change of state or more.
+# Each begins once a device at that end has been in those VFIO states, in turn. It lasts for a change of state or more.
 PHASES = {
-    "precopy": ("source", 6),
-    "quiet": ("source", 7),
-    "stop-copy": ("source", 3),
-    "verified": ("destination", 1),
-    "starting": ("destination", 5),
+    "setup": ("destination", "5"),
+    "precopy": ("source", "6"),
+    "quiet": ("source", "6 7"),
+    "stop-copy": ("source", "6 3"),
+    "verifying": ("destination", "4 1"),
+    "starting": ("destination", "4 5"),
 }
 VICTIMS = ("agent", "qemu", "power")
 TRANSITION_MS = 700
-AWAIT_STATE = """until grep -qs '"state": {},' /sys/bus/mdev/devices/*/accel/status; do sleep 0.05; done"""
+AWAIT_STATE = """set -- /sys/bus/mdev/devices/*/accel/status
+    for state in {}; do until read -r key value rest <$1 && test $value = $state,; do sleep 0.05; done; done"""
 
 
 def strike(victim: str, host: str, name: str, first: str) -> None:
@@ -44,7 +46,7 @@ def strike(victim: str, host: str, name: str, first: str) -> None:
 
 
 def may_lose_state(phase: str, end: str, victim: str) -> bool:
-    return victim != "agent" and (end == "source" or phase in ("verified", "starting"))
+    return victim != "agent" and (end == "source" or phase in ("verifying", "starting"))
 
 
 def trial(guest: AcceleratedGuest, phase: str, end: str, victim: str) -> None:
