@@ -68,6 +68,7 @@ TEST(Generations, EveryKeyIsKeptOrDroppedByARestore) {
       {"kUplink", {keys::kUplink, true}},
       {"kReceipt", {keys::kReceipt, true}},
       {"kTopic", {keys::kTopic, true}},
+      {"kStorageMark", {keys::kStorageMark, true}},
       {"kEvent", {keys::kEvent, true}},
       {"kEventHorizon", {keys::kEventHorizon, true}},
       {"kBooking", {keys::kBooking, true}},

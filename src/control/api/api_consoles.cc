@@ -40,6 +40,7 @@ void Api::open_console(const Caller& caller, v1::ChangeRequest request, Reply<v1
 
 // An open session goes on while the store is away.
 void Api::use_console(const Caller& caller, v1::UseConsoleRequest request, Reply<v1::UseConsoleResponse> reply) {
+  if (request.session().empty()) return reply(absl::InvalidArgumentError("give the session that OpenConsole returned"));
   // The caller's certificate may be revoked while a read waits.
   const auto check_again = parts_.calls.queue().running_for().check_again;
   reply = [check_again, reply = std::move(reply)](absl::StatusOr<v1::UseConsoleResponse> answer) {
