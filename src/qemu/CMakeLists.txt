@@ -1,12 +1,13 @@
 # Controllers and the command line use this one too.
-baton_library(baton_qemu_settings SOURCES settings/levels.cc settings/settings.cc settings/vfio.cc
+baton_library(baton_qemu_settings SOURCES settings/levels.cc settings/nics.cc settings/settings.cc settings/vfio.cc
   USES baton_base baton_vm_messages fmt::fmt xxhash)
 
 # An agent asks QEMU what it can do.
+pkg_check_modules(MNL REQUIRED IMPORTED_TARGET GLOBAL libmnl)
 baton_library(baton_qemu_probe
   SOURCES process/confinement.cc machine/image_file.cc process/launch.cc machine/monitor.cc
           machine/probe.cc network/links.cc process/diverted_syncs.cc
-  USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json)
+  USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json PkgConfig::MNL)
 
 # An agent finds its host's real devices, and each guest's process takes some.
 baton_library(baton_vfio
@@ -36,7 +37,7 @@ baton_library(baton_qemu
           machine/command_line.cc machine/console.cc machine/disks.cc machine/halt_watch.cc
           machine/heard_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
-          shim/shim_link.cc
+          network/linux_bridge.cc network/open_vswitch.cc shim/shim_link.cc
   USES baton_qemu_pages baton_log baton_messages baton_qemu_probe baton_storage_folder baton_vfio xxhash
        protobuf::libprotobuf)
 add_dependencies(baton_qemu baton_shim)

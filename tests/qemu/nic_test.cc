@@ -63,8 +63,8 @@ void on_a_bridge(const std::function<void()>& test) {
 
 TEST(Nic, WhatCameDuringThePauseReachesTheDestinationOnceAndInOrder) {
   on_a_bridge([] {
-    Nic source("br0", kGuest);
-    Nic destination("br0", kGuest);
+    Nic source(nic_with(""), kGuest);
+    Nic destination(nic_with(""), kGuest);
     // A bridge's port forwards a moment after it has come up.
     while (std::system("test $(bridge link | grep -c forwarding) = 2") != 0) continue;
     source.announce();
@@ -86,8 +86,8 @@ TEST(Nic, WhatCameDuringThePauseReachesTheDestinationOnceAndInOrder) {
 
 TEST(Nic, APauseThatWasUndoneLeavesNothingToSendAgain) {
   on_a_bridge([] {
-    Nic source("br0", kGuest);
-    Nic destination("br0", kGuest);
+    Nic source(nic_with(""), kGuest);
+    Nic destination(nic_with(""), kGuest);
     while (std::system("test $(bridge link | grep -c forwarding) = 2") != 0) continue;
     source.announce();
     source.open_recorder();

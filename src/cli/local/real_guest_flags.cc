@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include <CLI/CLI.hpp>
+#include <span>
 
 #include "cli/error.h"
 #include "hypervisor/backends.h"
@@ -24,10 +25,31 @@ void add_disk(v1::QemuSettings& settings, const std::string& text) {
 }
 
 void add_nic(v1::QemuSettings& settings, const std::string& text) {
-  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits(",mac=", 1));
+  const auto number = [&](absl::string_view digits) {
+    if (uint32_t value = 0; absl::SimpleAtoi(digits, &value) && value > 0) return value;
+    throw CLI::ValidationError("--nic", "'" + std::string(digits) + "' in " + text + " is not a number above 0");
+  };
+  const std::vector<std::string> parts = absl::StrSplit(text, ',');
   v1::QemuNic& nic = *settings.add_nics();
-  nic.set_bridge(parts.first);
-  nic.set_mac(parts.second);
+  nic.set_bridge(parts.front());
+  std::set<std::string> given;
+  for (const std::string& part : std::span(parts).subspan(1)) {
+    const auto [key, value] = std::pair<std::string, std::string>(absl::StrSplit(part, absl::MaxSplits('=', 1)));
+    if (!given.insert(key).second) throw CLI::ValidationError("--nic", key + " is given twice in " + text);
+    if (key == "mac") {
+      nic.set_mac(value);
+    } else if (key == "vlan") {
+      nic.set_vlan(number(value));
+    } else if (key == "trunk") {
+      for (const absl::string_view vlan : absl::StrSplit(value, '+')) nic.add_trunk(number(vlan));
+    } else if (key == "queues") {
+      nic.set_queues(number(value));
+    } else if (part == "vhost") {
+      nic.set_vhost(true);
+    } else {
+      throw CLI::ValidationError("--nic", "'" + part + "' is none of mac=MAC, vlan=ID, trunk=ID+ID, queues=N and vhost");
+    }
+  }
 }
 
 void add_vfio(v1::QemuSettings& settings, const std::string& text) {
@@ -58,7 +80,7 @@ void add_real_guest_flags(CLI::App& create, v1::VmSpec& spec) {
     create.add_option_function<std::string>(name, set, help)->type_name(type)->group(kGroup);
   };
   add_each("--disk", "IMAGE[,readonly]", add_disk, "In the hosts' folder of images. It boots from the first");
-  add_each("--nic", "BRIDGE[,mac=MAC]", add_nic, "A virtio NIC. May be repeated, as may --disk");
+  add_each("--nic", "BRIDGE[,OPTIONS]", add_nic, "A virtio NIC: mac=MAC, vlan=ID, trunk=ID+ID, queues=N, vhost");
   add_each("--vfio", "MODEL[=COUNT]", add_vfio, "Real devices of its host's. It then moves only while stopped");
   const auto set_vcpus = [&spec](uint32_t vcpus) { spec.mutable_qemu()->set_vcpus(vcpus); };
   create.add_option_function<uint32_t>("--vcpus", set_vcpus, "Default 1")

@@ -32,7 +32,16 @@ std::string disks_of(const v1::QemuSettings& settings) {
 }
 
 std::string nics_of(const v1::Vm& vm) {
-  return fmt::format("{}", fmt::join(qemu::addresses_of(VmName{vm.name()}, vm.spec().qemu()), ", "));
+  std::vector<std::string> nics = qemu::addresses_of(VmName{vm.name()}, vm.spec().qemu());
+  for (auto text = nics.begin(); const v1::QemuNic& nic : vm.spec().qemu().nics()) {
+    std::vector<std::string> options;
+    if (nic.vlan() != 0) options.push_back(fmt::format("VLAN {}", nic.vlan()));
+    if (!nic.trunk().empty()) options.push_back(fmt::format("trunk {}", fmt::join(nic.trunk(), "+")));
+    if (nic.queues() > 1) options.push_back(fmt::format("{} queues", nic.queues()));
+    if (nic.vhost()) options.emplace_back("vhost");
+    *text++ += options.empty() ? "" : fmt::format(" ({})", fmt::join(options, ", "));
+  }
+  return fmt::format("{}", fmt::join(nics, ", "));
 }
 
 std::string vfio_of(const v1::QemuSettings& settings) {

@@ -58,6 +58,7 @@ Need Need::to_boot(const v1::VmSpec& spec) {
   Need need{{.backend = hypervisor::backend_of(spec)}, Resources::of(spec)};
   for (const auto& [model, count] : need.resources.of_model) need.requirements.models.insert(model);
   for (const std::string& feature : qemu::features_needed_by(spec)) need.requirements.features.insert(feature);
+  need.requirements.levels = qemu::levels_needed_to_boot(spec);
   return need;
 }
 

@@ -22,6 +22,29 @@ void add_memory(CommandLine& command, const v1::VmSpec& spec, int file) {
   command.add("-global", "migration.multifd-flush-after-each-section=off");
 }
 
+void add_nic(CommandLine& command, const VmName& vm, const v1::QemuSettings& settings, int number, const Nic& nic) {
+  const size_t queues = nic.queues().size();
+  const auto pass = [&](const char* option, const std::vector<Descriptor>& files) {
+    std::string text = fmt::format(",{}{}", option, queues > 1 ? "s" : "");
+    for (char before = '='; const Descriptor& file : files) text += std::exchange(before, ':') + command.pass(file.get());
+    return text;
+  };
+  std::string backend = fmt::format("tap,id=nic{}", number) + pass("fd", nic.queues());
+  std::string device =
+      fmt::format("virtio-net-pci,netdev=nic{},mac={},romfile=", number, to_string(mac_of(vm, settings, number)));
+  // Of a NIC's offloads, only these are missing from some of the kernels that hosts may have.
+  if (settings.hardware_version() > 0) device += ",host_uso=off,guest_uso4=off,guest_uso6=off";
+  // An interrupt for each ring, and two for the device's own use.
+  if (queues > 1) device += fmt::format(",mq=on,vectors={}", 2 * queues + 2);
+  if (!nic.vhost().empty()) {
+    backend += ",vhost=on" + pass("vhostfd", nic.vhost());
+    // Linux 6.1's vhost lacks it, and a guest that had accepted it would not load there.
+    device += ",queue_reset=off";
+  }
+  command.add("-netdev", backend);
+  command.add("-device", device);
+}
+
 void add_disk(CommandLine& command, const Disks::Disk& disk, int boot_index) {
   command.add("-blockdev", disk.options.dump());
   // The guest hears of every error but a lack of room, for which QEMU pauses it.
@@ -101,13 +124,7 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
     command.add("-chardev", "socket,id=devices,fd=" + command.pass(attachments.device_port));
     command.add("-serial", "chardev:devices");
   }
-  // Of a NIC's offloads, only these are missing from some of the kernels that hosts may have.
-  const char* offloads = settings.hardware_version() == 0 ? "" : ",host_uso=off,guest_uso4=off,guest_uso6=off";
-  for (int number = 0; number < settings.nics_size(); ++number) {
-    command.add("-netdev", fmt::format("tap,id=nic{},fd={}", number, command.pass(attachments.taps.at(number))));
-    command.add("-device", fmt::format("virtio-net-pci,netdev=nic{},mac={},romfile={}", number,
-                                       to_string(mac_of(arguments.vm, settings, number)), offloads));
-  }
+  for (int number = 0; const Nic& nic : attachments.nics) add_nic(command, arguments.vm, settings, number++, nic);
   add_images(command, settings, attachments.images);
   for (int boot_index = 0; const Disks::Disk& disk : attachments.disks) add_disk(command, disk, ++boot_index);
   command.add("-device", "virtio-rng-pci");

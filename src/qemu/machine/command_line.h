@@ -7,6 +7,7 @@
 #include "baton/v1/spec.pb.h"
 #include "hypervisor/ipc/vm_arguments.h"
 #include "qemu/machine/disks.h"
+#include "qemu/network/nic.h"
 #include "qemu/process/launch.h"
 #include "qemu/vfio/assignment.h"
 
@@ -18,7 +19,7 @@ struct Attachments {
   // Only with simulated devices.
   int device_port = -1;
   // One for each of the spec's NICs.
-  std::vector<int> taps;
+  std::span<const Nic> nics;
   int memory = -1;
   std::span<const ImageFile> images;
   std::span<const Disks::Disk> disks;

@@ -68,7 +68,7 @@ std::vector<Nic> nics_for(const VmName& vm, const v1::QemuSettings& settings) {
   std::vector<Nic> nics;
   nics.reserve(settings.nics_size());
   for (int nic = 0; nic < settings.nics_size(); ++nic) {
-    nics.emplace_back(settings.nics(nic).bridge(), mac_of(vm, settings, nic));
+    nics.emplace_back(settings.nics(nic), mac_of(vm, settings, nic));
   }
   return nics;
 }
@@ -118,7 +118,7 @@ CommandLine Machine::command_line(int device_port, bool incoming) const {
   attachments.images = *images_.files();
   attachments.disks = disks_.all();
   attachments.vfio = &vfio_;
-  for (const Nic& nic : nics_) attachments.taps.push_back(nic.tap());
+  attachments.nics = nics_;
   CommandLine command = qemu::command_line(spec_, arguments_, attachments, incoming);
   shim_.add_to(command, memory_->fd(), memory_block_of(spec_.qemu()));
   return command;

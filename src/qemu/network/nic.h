@@ -2,25 +2,31 @@
 //
 // What is sent to a guest during its pause goes to the source, and a client would wait 200 ms before it sent it again.
 // So the source records those frames. The destination announces the guest as it starts it, which moves its address in
-// every switch. When the source hears that, it sends the frames again, and they now reach the destination.
+// every switch. When the source hears that, it sends the frames again, and they now reach the destination. It
+// sends them through the tap, as the guest would, so they stay in the guest's VLANs.
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/descriptor.h"
 #include "hypervisor/ipc/poller.h"
-#include "qemu/network/links.h"
+#include "qemu/network/bridge_port.h"
 #include "qemu/settings/settings.h"
 
 namespace baton::qemu {
 
 class Nic {
  public:
-  // Throws if there is no such bridge, or the process lacks CAP_NET_ADMIN.
-  Nic(const std::string& bridge, const Mac& guest);
+  // Throws if there is no such bridge, it cannot keep the NIC in its VLANs, or the process lacks CAP_NET_ADMIN.
+  Nic(const v1::QemuNic& settings, const Mac& guest);
 
-  int tap() const { return tap_.file.get(); }
+  // The first queue, which is never detached.
+  int tap() const { return tap_->queues.front().get(); }
+  const std::vector<Descriptor>& queues() const { return tap_->queues; }
+  // One for each queue, or none.
+  const std::vector<Descriptor>& vhost() const { return vhost_; }
   void add_levels_to(Levels& levels) const;
 
   // Whether the bridge passes the tap's frames. A new port does so after a moment, or with spanning tree after half a
@@ -50,21 +56,19 @@ class Nic {
 
  private:
   void control(unsigned long call, ifreq& request) const;
-  void join_bridge();
   void follow_mtu();
   void take_frames();
-  void send_again(std::string& frame) const;
+  void send(std::string frame) const;
 
-  const std::string bridge_;
+  const v1::QemuNic settings_;
   const Mac guest_;
-  Tap tap_;
   const Mac tap_address_;
-  const int tap_index_;
+  // It stays in place when the NIC is moved, for the port's sake.
+  std::unique_ptr<const Tap> tap_;
+  std::unique_ptr<BridgePort> port_;
+  std::vector<Descriptor> vhost_;
   uint32_t tap_mtu_ = 0;
-  int bridge_index_ = 0;
   int header_size_ = 0;
-  // When its port was last seen to be enabled, or was made.
-  Time enabled_at_{};
   Time look_at_{};
   std::string trouble_;
 

@@ -5,15 +5,19 @@
 
 #include <vector>
 
+#include "qemu/settings/nics.h"
+
 namespace baton::qemu {
 namespace {
 
 constexpr std::string_view kMtuOf = "mtu:";
 constexpr std::string_view kHasBridge = "has-bridge:";
+constexpr std::string_view kVlansOn = "vlans:";
 
 std::string describe(const std::string& name, uint32_t level) {
   if (name.starts_with(kMtuOf)) return fmt::format("an MTU of {} on bridge {}", level, name.substr(kMtuOf.size()));
   if (name.starts_with(kHasBridge)) return "bridge " + name.substr(kHasBridge.size());
+  if (name.starts_with(kVlansOn)) return "VLAN filtering on bridge " + name.substr(kVlansOn.size());
   return "the UDP segmentation offload of Linux 6.2";
 }
 
@@ -27,12 +31,24 @@ std::string mtu_level(const std::string& bridge) {
   return std::string(kMtuOf) + bridge;
 }
 
+std::string vlan_level(const std::string& bridge) {
+  return std::string(kVlansOn) + bridge;
+}
+
 Levels to_levels(const google::protobuf::Map<std::string, uint32_t>& levels) {
   return {levels.begin(), levels.end()};
 }
 
-Levels levels_needed_by(const v1::VmSpec& spec, const Levels& of_host, const Arrival& arrival) {
+Levels levels_needed_to_boot(const v1::VmSpec& spec) {
   Levels needed;
+  for (const v1::QemuNic& nic : spec.qemu().nics()) {
+    if (has_vlans(nic)) needed[vlan_level(nic.bridge())] = 1;
+  }
+  return needed;
+}
+
+Levels levels_needed_by(const v1::VmSpec& spec, const Levels& of_host, const Arrival& arrival) {
+  Levels needed = levels_needed_to_boot(spec);
   const auto add = [&](const std::string& name) {
     if (!of_host.contains(name)) return;
     const bool is_as_on_arrival = arrival.offered.contains(name) && arrival.offered.at(name) == of_host.at(name);

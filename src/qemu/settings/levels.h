@@ -16,6 +16,8 @@ inline constexpr const char* kUdpSegmentation = "udp-segmentation";
 // 1 while that bridge exists; and the MTU that it has, or had last.
 std::string bridge_level(const std::string& bridge);
 std::string mtu_level(const std::string& bridge);
+// 1 while that bridge keeps VLANs apart.
+std::string vlan_level(const std::string& bridge);
 
 Levels to_levels(const google::protobuf::Map<std::string, uint32_t>& levels);
 
@@ -25,7 +27,8 @@ struct Arrival {
   Levels offered;
 };
 
-// Those of its present host's levels that the guest can use. It does not come to need more merely by moving to a host
+Levels levels_needed_to_boot(const v1::VmSpec& spec);
+// Those, and those of its present host's levels that the guest can use. It does not come to need more merely by moving to a host
 // that has more, or it could never move back; but it does if an operator changes a level under it.
 Levels levels_needed_by(const v1::VmSpec& spec, const Levels& of_host, const Arrival& arrival);
 // Those of `needed` that are lower in `offered`.

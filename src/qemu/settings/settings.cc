@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "hypervisor/backends.h"
+#include "qemu/settings/nics.h"
 #include "qemu/settings/vfio.h"
 
 namespace baton::qemu {
@@ -69,6 +70,7 @@ std::string problem_with_nics(const v1::QemuSettings& settings) {
     if (!is_valid_name(nic.bridge()) || nic.bridge().size() >= IFNAMSIZ) {
       return fmt::format("\"{}\" is not the name of a bridge, which has 15 characters at most", nic.bridge());
     }
+    if (std::string problem = problem_with_port(nic); !problem.empty()) return problem;
     if (nic.mac().empty()) continue;
     if (const auto mac = parse_mac(nic.mac()); !mac || (mac->front() & kMulticastBit) != 0 || *mac == Mac{}) {
       return fmt::format("\"{}\" is not a unicast MAC address, such as 52:54:00:12:34:56", nic.mac());
@@ -125,7 +127,7 @@ std::vector<std::string> addresses_of(const VmName& vm, const v1::QemuSettings& 
 std::set<std::string> features_needed_by(const v1::VmSpec& spec) {
   if (!hypervisor::is_real_guest(spec)) return {};
   std::set<std::string> features{"machine:" + machine_type_of(spec.qemu()), "cpu:" + cpu_model_of(spec.qemu())};
-  for (const v1::QemuNic& nic : spec.qemu().nics()) features.insert("bridge:" + nic.bridge());
+  features.merge(features_of_nics(spec.qemu()));
   if (spec.qemu().hardware_version() > 0) features.insert(hardware_feature(spec.qemu().hardware_version()));
   return features;
 }

@@ -28,11 +28,11 @@ void RealGuests::offer(const std::filesystem::path& storage_dir, v1::HostSpec& s
   using enum qemu::Accelerator;
   qemu::Abilities abilities = qemu::probe(accelerator == "kvm" ? kKvm : accelerator == "auto" ? kBest : kEmulation);
   log::info("this host runs real guests", {{"how", describe(abilities)}});
-  for (const std::string& bridge : bridges) abilities.features.insert("bridge:" + bridge);
+  levels = NetworkLevels{bridges};
+  abilities.features.merge(levels.features());
 
   spec.add_backends(hypervisor::kQemuBackend);
   spec.mutable_features()->Assign(abilities.features.begin(), abilities.features.end());
-  levels = NetworkLevels{bridges};
   for (const auto& [name, level] : levels.read()) (*spec.mutable_levels())[name] = level;
   options.programs[hypervisor::kQemuBackend] =
       options.programs.at(hypervisor::kSimulatedBackend).parent_path() / "baton-qemu";
