@@ -7,6 +7,12 @@ baton_library(baton_cli
   USES baton_store baton_timelines xxhash baton_base baton_security_grpc baton_services absl::strings absl::time
        baton_mount_check baton_qemu_settings fmt::fmt)
 
+find_package(pugixml REQUIRED)
+baton_library(baton_libvirt
+  SOURCES libvirt/disks.cc libvirt/domain.cc libvirt/files.cc libvirt/machine.cc libvirt/nics.cc libvirt/users.cc
+          libvirt/xml.cc
+  USES baton_qemu_probe absl::strings pugixml::pugixml)
+
 baton_program(baton
   SOURCES main.cc
           commands/bandwidth_commands.cc certificate_names.cc commands/cluster_commands.cc commands/completion_command.cc commands/context.cc
@@ -14,7 +20,7 @@ baton_program(baton
           commands/host_commands.cc commands/migration_commands.cc commands/reboot_check.cc commands/record_commands.cc
           commands/label_command.cc commands/revocation_commands.cc commands/storage_commands.cc commands/vm_commands.cc
           fencing/commands.cc fencing/events_command.cc fencing/restart_command.cc
-          commands/real_guests/commands.cc local/real_guest_flags.cc
+          commands/real_guests/commands.cc commands/real_guests/import_command.cc local/real_guest_flags.cc
           commands/policy_commands.cc rollouts/commands.cc rollouts/worker.cc
-  USES baton_cli baton_qemu_probe baton_settings
+  USES baton_cli baton_libvirt baton_qemu_probe baton_settings
   SIMULATION baton_behaviour_flags)

@@ -2,6 +2,7 @@
 #include "qemu/network/nic.h"
 
 #include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
 #include <sched.h>
@@ -19,6 +20,12 @@ constexpr Mac kGuest{2, 0, 0, 0, 0, 2};
 constexpr size_t kVirtioHeader = 10;
 // Two addresses, and a type that is set aside for experiments.
 const std::string kToGuest("\2\0\0\0\0\2\2\0\0\0\0\1\x88\xb5", 14);
+
+v1::QemuNic nic_with(const std::string& settings) {
+  v1::QemuNic nic;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString("bridge: 'br0' " + settings, &nic));
+  return nic;
+}
 
 void send_to_guest(const std::string& text) {
   const Descriptor socket{::socket(AF_PACKET, SOCK_RAW, 0)};

@@ -69,6 +69,8 @@ class LocalCluster {
   Access access() const;
   store::EtcdStore::Options store() const;
   const std::filesystem::path& dir() const { return dir_; }
+  // Absent unless the hosts run real guests.
+  std::filesystem::path images() const;
   const std::string& web() const { return web_; }
   std::filesystem::path run_dir(const std::string& host) const { return dir_ / host / "run"; }
 

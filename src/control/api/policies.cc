@@ -44,16 +44,6 @@ void amend_last_resort(cluster::VmRecord& record, store::Transaction& transactio
   swap_in(transaction, keys::kMigration + migration->name, migration->revision, amended);
 }
 
-// One of 0.3.0 would leave a guest stopped that had been shut down for a restart.
-absl::Status check_controllers(const Parts& parts) {
-  for (const auto& [name, colleague] : parts.membership.colleagues()) {
-    const Member* member = colleague.live ? find(parts.context.fleet.members(), name) : nullptr;
-    if (member && !member->record.has_last_resorts())
-      return refused("controller {} is too old to heed --when-stuck; upgrade it first", name);
-  }
-  return absl::OkStatus();
-}
-
 absl::StatusOr<Calls::Write> plan_policy(const Parts& parts, const v1::SetVmPolicyRequest& request) {
   const Context& context = parts.context;
   const Fleet& fleet = context.fleet;
@@ -115,6 +105,15 @@ absl::Status validate(const v1::VmPolicy& policy) {
   return checks.status();
 }
 
+absl::Status check_controllers(const Parts& parts, std::string_view what) {
+  for (const auto& [name, colleague] : parts.membership.colleagues()) {
+    const Member* member = colleague.live ? find(parts.context.fleet.members(), name) : nullptr;
+    if (member && !member->record.has_last_resorts())
+      return refused("controller {} is too old to heed {}; upgrade it first", name, what);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status set_policy(cluster::VmRecord& record, const v1::VmPolicy& policy, const Parts& parts) {
   const Context& context = parts.context;
   const Names& group = context.fleet.vms_in_group(policy.group());
@@ -124,7 +123,8 @@ absl::Status set_policy(cluster::VmRecord& record, const v1::VmPolicy& policy, c
   if (policy.notice_ms() != 0 && record.policy().notice_ms() == 0) record.set_notice_from(context.clock.now_ms());
   if (policy.when_stuck() != record.policy().when_stuck()) {
     const bool allows_one = policy.when_stuck() != v1::VmPolicy::WAIT;
-    if (absl::Status status = allows_one ? check_controllers(parts) : absl::OkStatus(); !status.ok()) return status;
+    // One of 0.3.0 would leave a guest stopped that had been shut down for a restart.
+    if (absl::Status status = allows_one ? check_controllers(parts, "--when-stuck") : absl::OkStatus(); !status.ok()) return status;
     record.set_restart_allowed_at(policy.when_stuck() == v1::VmPolicy::RESTART ? context.clock.now_ms() : 0);
   }
   *record.mutable_policy() = policy;

@@ -1,42 +1,25 @@
 // A port of an Open vSwitch bridge, which ovs-vsctl makes.
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <sys/mman.h>
-#include <sys/wait.h>
 
-#include <fstream>
 #include <future>
 #include <random>
 #include <regex>
 
-#include "base/system_error.h"
 #include "base/units.h"
-#include "hypervisor/ipc/spawn.h"
 #include "qemu/network/bridge_port.h"
+#include "qemu/process/tool.h"
 
 namespace baton::qemu {
 namespace {
 
 using Words = std::vector<std::string>;
 
-// Returns what it printed.
-std::string ovs_vsctl(const Words& words) {
-  const Descriptor output{::memfd_create("ovs-vsctl", MFD_CLOEXEC)};
-  if (!output) throw_system_error("cannot run ovs-vsctl");
-  hypervisor::Program shell{.path = "/bin/sh",
-                            .arguments = {"-c", R"(exec ovs-vsctl --timeout=5 "$@" >&3 2>&3)", "sh"},
-                            .descriptors = {output.get()}};
-  shell.arguments.insert(shell.arguments.end(), words.begin(), words.end());
-  const pid_t pid = hypervisor::spawn(shell);
-  int status = -1;
-  while (::waitpid(pid, &status, 0) < 0 && errno == EINTR) continue;
-  std::string said;
-  std::getline(std::ifstream(fmt::format("/proc/self/fd/{}", output.get())), said, '\0');
-  if (status == 0) return said;
-  absl::StripAsciiWhitespace(&said);
-  throw std::runtime_error(fmt::format("Open vSwitch did not take the tap: {:.200}; see docs/networks.md",
-                                       said.substr(said.rfind('\n') + 1)));
+std::string ovs_vsctl(Words words) try {
+  words.insert(words.begin(), {"ovs-vsctl", "--timeout=5"});
+  return run_tool(words);
+} catch (const std::exception& error) {
+  throw std::runtime_error(fmt::format("Open vSwitch did not take the tap: {:.200}; see docs/networks.md", error.what()));
 }
 
 // A VM's process may be killed, so each new port clears away those of taps that are gone.

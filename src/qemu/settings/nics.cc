@@ -27,7 +27,6 @@ uint32_t queues_of(const v1::QemuNic& nic) {
 std::set<std::string> features_of_nics(const v1::QemuSettings& settings) {
   std::set<std::string> features;
   for (const v1::QemuNic& nic : settings.nics()) {
-    features.insert("bridge:" + nic.bridge());
     if (has_vlans(nic)) features.insert(kNicVlans);
     if (queues_of(nic) > 1) features.insert(kNicQueues);
     if (nic.vhost()) features.insert(kNicVhost);

@@ -18,6 +18,7 @@ inline constexpr const char* kVhostDevice = "/dev/vhost-net";
 
 bool has_vlans(const v1::QemuNic& nic);
 uint32_t queues_of(const v1::QemuNic& nic);
+// Of those three.
 std::set<std::string> features_of_nics(const v1::QemuSettings& settings);
 // Of its VLANs and queues. Empty if there is none.
 std::string problem_with_port(const v1::QemuNic& nic);
