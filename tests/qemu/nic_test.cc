@@ -13,8 +13,12 @@
 namespace baton::qemu {
 namespace {
 
+using ::testing::Contains;
 using ::testing::ElementsAre;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::ThrowsMessage;
 
 constexpr Mac kGuest{2, 0, 0, 0, 0, 2};
 constexpr size_t kVirtioHeader = 10;
@@ -36,9 +40,9 @@ void send_to_guest(const std::string& text) {
       0);
 }
 
-// Of the test's own frames, up to the one that says "end".
-std::vector<std::string> heard_by(const Nic& guest, Nic& source) {
-  std::vector<std::string> texts;
+// Up to the one that says "end".
+std::vector<std::string> frames_heard_by(const Nic& guest, Nic& source) {
+  std::vector<std::string> frames;
   hypervisor::Poller poller;
   for (const Time give_up = Time::clock::now() + 60s; Time::clock::now() < give_up;) {
     poller.watch(guest.tap());
@@ -48,12 +52,19 @@ std::vector<std::string> heard_by(const Nic& guest, Nic& source) {
     source.on_wake(poller);
     std::string frame(2000, '\0');
     frame.resize(std::max<ssize_t>(::read(guest.tap(), frame.data(), frame.size()), 0));
-    if (frame.size() < kVirtioHeader + kToGuest.size() || frame.substr(kVirtioHeader + 12, 2) != kToGuest.substr(12))
-      continue;
-    if (frame.ends_with("end")) return texts;
-    texts.push_back(frame.substr(kVirtioHeader + kToGuest.size()));
+    if (frame.ends_with(kToGuest.substr(12) + "end")) return frames;
+    if (frame.size() >= kVirtioHeader + kToGuest.size()) frames.push_back(frame.substr(kVirtioHeader));
   }
   throw std::runtime_error("the last frame never came");
+}
+
+// What the test's own frames among those say.
+std::vector<std::string> heard_by(const Nic& guest, Nic& source) {
+  std::vector<std::string> texts;
+  for (const std::string& frame : frames_heard_by(guest, source)) {
+    if (frame.substr(12, 2) == kToGuest.substr(12)) texts.push_back(frame.substr(kToGuest.size()));
+  }
+  return texts;
 }
 
 // In a thread, whose network namespace goes away with it.
@@ -88,6 +99,35 @@ TEST(Nic, WhatCameDuringThePauseReachesTheDestinationOnceAndInOrder) {
     destination.announce();
     send_to_guest("end");
     EXPECT_THAT(heard_by(destination, source), IsEmpty());
+  });
+}
+
+// A bridge takes the tag off a frame that comes in by a port, and the kernel then keeps it apart.
+TEST(Nic, AFrameIsSentAgainWithItsTag) {
+  on_a_bridge([] {
+    Nic source(nic_with(""), kGuest);
+    Nic destination(nic_with(""), kGuest);
+    const Nic client(nic_with(""), {2, 0, 0, 0, 0, 3});
+    while (std::system("test $(bridge link | grep -c forwarding) = 3") != 0) continue;
+    source.announce();
+    source.open_recorder();
+    source.start_recording();
+    const std::string tagged = std::string("\2\0\0\0\0\2\2\0\0\0\0\3\x81\0\0\x0a\x88\xb5", 18) + "tagged";
+    const std::string written = std::string(kVirtioHeader, '\0') + tagged;
+    ASSERT_GT(::write(client.tap(), written.data(), written.size()), 0);
+    send_to_guest("end");
+    ASSERT_THAT(frames_heard_by(source, source), Contains(EndsWith(tagged.substr(12))));
+    destination.announce();
+    EXPECT_THAT(frames_heard_by(destination, source), Contains(EndsWith(tagged.substr(12))));
+  });
+}
+
+TEST(Nic, ABridgeThatDoesNotFilterNeverGetsAPortThatHasVlans) {
+  on_a_bridge([] {
+    for (const char* settings : {"vlan: 10", "trunk: 10"}) {
+      EXPECT_THAT([&] { Nic(nic_with(settings), kGuest); },
+                  ThrowsMessage<std::runtime_error>(HasSubstr("br0 does not keep VLANs apart")));
+    }
   });
 }
 

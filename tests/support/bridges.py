@@ -28,8 +28,8 @@ def ip(*commands):
 
 
 @contextlib.contextmanager
-def client_on(bridge, address):
-    """Plugs a machine of its own into the bridge, by the port "uplink". Yields whether it reaches an address."""
+def client_on(bridge, address, port="uplink"):
+    """Plugs a machine of its own into the bridge, if one is given, by that port. Yields whether it reaches an address."""
     name = f"client-{uuid.uuid4().hex[:6]}"
 
     def reaches(target):
@@ -38,7 +38,9 @@ def client_on(bridge, address):
 
     ip(f"netns add {name}")
     try:
-        ip(f"link add uplink type veth peer name eth0 netns {name}", f"link set uplink master {bridge} up")
+        ip(f"link add {port} up type veth peer name eth0 netns {name}")
+        if bridge:
+            ip(f"link set {port} master {bridge}")
         for command in (f"address add {address} dev eth0", "link set eth0 up"):
             subprocess.run(["ip", "-n", name, *command.split()], check=True)
         yield reaches

@@ -30,7 +30,7 @@ SYSTEMS = {
     "debian-13-qemu-11": System("trixie", backports=KERNEL + QEMU, has_accelerator=True),
 }
 PACKAGES = """systemd-sysv udev dbus polkitd sudo kmod procps iproute2 iputils-ping nftables openssh-server python3 strace
-nfs-common nfs-kernel-server initramfs-tools zstd""".split()
+nfs-common nfs-kernel-server initramfs-tools zstd openvswitch-switch""".split()
 
 EMULATOR = CACHE / "emulator/run"
 RUN_EMULATOR = """#!/bin/sh
@@ -53,7 +53,7 @@ install -D -m 644 -t "/usr/lib/modules/$kernel/extra" /opt/accelerator/accel.ko;
 printf '%s\\n' vfio_iommu_type1 accel >/etc/modules-load.d/accel.conf
 apt-get purge -qq -y --autoremove 'linux-headers-*' make gcc"""
 CONFIGURE = """echo '/dev/vda / ext4 defaults 0 0' >/etc/fstab
-systemctl disable nfs-server; systemctl enable systemd-networkd
+systemctl disable nfs-server openvswitch-switch; systemctl enable systemd-networkd
 systemctl mask apt-daily.timer apt-daily-upgrade.timer e2scrub_all.timer fstrim.timer
 # A login session costs an emulated machine seconds.
 printf 'UsePAM no\\nUseDNS no\\n' >/etc/ssh/sshd_config.d/lab.conf; usermod -p '*' root"""

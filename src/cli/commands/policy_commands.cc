@@ -93,7 +93,8 @@ v1::SetVmSpecRequest change_of_spec(const CLI::App& command, const SetArguments&
   std::set<std::string> fields = fields_given_to(command);
   for (const std::string& flag : arguments.cleared) {
     const CLI::Option* option = command.get_option_no_throw("--" + flag);
-    if (option && option->count() > 0) throw Error(Exit::kBadInput, fmt::format("give --{0} or --clear {0}, not both", flag));
+    if (option && option->count() > 0)
+      throw Error(Exit::kBadInput, fmt::format("give --{0} or --clear {0}, not both", flag));
     fields.merge(fields_set_by(flag));
   }
   v1::SetVmSpecRequest request;
@@ -113,9 +114,11 @@ void set_vms(Context& context, const CLI::App& command, const SetArguments& argu
   // Each is a call of its own, and one could fail after the other.
   if (changes_spec && !request.fields().empty())
     throw Error(Exit::kBadInput, "change a guest's spec and its policy in separate commands");
-  if (changes_spec && arguments.names.size() > 1 && !(arguments.spec.qemu().disks().empty() && !arguments.spec.qemu().has_uefi()))
+  if (changes_spec && arguments.names.size() > 1 &&
+      !(arguments.spec.qemu().disks().empty() && !arguments.spec.qemu().has_uefi()))
     throw Error(Exit::kBadInput, "VMs cannot share what they write; give --disk and --uefi for one at a time");
-  if (!changes_spec && request.fields().empty()) throw Error(Exit::kBadInput, "say what to change; see 'baton vm set --help'");
+  if (!changes_spec && request.fields().empty())
+    throw Error(Exit::kBadInput, "say what to change; see 'baton vm set --help'");
 
   const std::vector<std::string> etags = context.etags(arguments.names, &Client::first_etag_of_vm);
   // A name that was not found goes first, so that a mistyped one changes nothing.
@@ -136,14 +139,15 @@ void set_vms(Context& context, const CLI::App& command, const SetArguments& argu
       vms.push_back(changes_spec ? call(&Stub::SetVmSpec, of_spec) : call(&Stub::SetVmPolicy, request));
     } catch (const Error& error) {
       if (vms.empty()) throw;
-      throw Error(
-          error.exit() == Exit::kUnreachable ? Exit::kUnreachable : Exit::kFailed,
-          fmt::format("changed {}, but stopped at {}: {}", counted(vms.size(), "VM"), arguments.names[i], error.what()));
+      throw Error(error.exit() == Exit::kUnreachable ? Exit::kUnreachable : Exit::kFailed,
+                  fmt::format("changed {}, but stopped at {}: {}", counted(vms.size(), "VM"), arguments.names[i],
+                              error.what()));
     }
   }
   std::string text;
   for (const v1::Vm& vm : vms) {
-    text += changes_spec ? details(vm) : fmt::format("{}: {}.\n", vm.name(), vm.has_policy() ? summary(vm.policy()) : "no policy");
+    text += changes_spec ? details(vm)
+                         : fmt::format("{}: {}.\n", vm.name(), vm.has_policy() ? summary(vm.policy()) : "no policy");
   }
   context.print({text, list_view(vms).json});
 }
@@ -189,21 +193,22 @@ void add_overrides(CLI::App& command, const std::function<v1::Overrides*()>& ove
 }
 
 void add_vm_set_command(CLI::App& vm, Context& context) {
-  CLI::App& command = add_command(
-      vm, "set", "Change what VMs ask of every move, or what stopped guests are made of",
-      {"baton vm set db-0 db-1 db-2 --group db --spread racks --pause-budget 50ms",
-       "baton vm set web-0 --notice 24h --window 'Sat 02:00' --window-length 4h",
-       "baton vm set trainer-0 --when-stuck pause --longest-pause 30s", "baton vm set web-0 --clear notice,window",
- "baton vm set db --memory 8GiB --nic br0,vlan=10"});
-  auto& arguments =
-      on_run<SetArguments>(command, [&](const SetArguments& given) { set_vms(context, command, given); });
+  CLI::App& command =
+      add_command(vm, "set", "Change what VMs ask of every move, or what stopped guests are made of",
+                  {"baton vm set db-0 db-1 db-2 --group db --spread racks --pause-budget 50ms",
+                   "baton vm set web-0 --notice 24h --window 'Sat 02:00' --window-length 4h",
+                   "baton vm set trainer-0 --when-stuck pause --longest-pause 30s",
+                   "baton vm set web-0 --clear notice,window", "baton vm set db --memory 8GiB --nic br0,vlan=10"});
+  auto& arguments = on_run<SetArguments>(command, [&](const SetArguments& given) { set_vms(context, command, given); });
   settings::add_list(command, "VM", arguments.names, "Their names", settings::problem_with_name)
       ->type_name("")
       ->required();
   add_policy_flags(command, arguments.policy);
   add_flags_to_change_a_guest(command, arguments.spec);
   const auto problem_with = [](const std::string& flag) {
-    return kFields.contains(flag) || !fields_set_by(flag).empty() ? "" : "'" + flag + "' is not the name of one of the flags above, such as notice";
+    return kFields.contains(flag) || !fields_set_by(flag).empty()
+               ? ""
+               : "'" + flag + "' is not the name of one of the flags above, such as notice";
   };
   settings::add_list(command, "--clear", arguments.cleared, "Remove what these flags set", problem_with)
       ->type_name("FLAG")

@@ -23,11 +23,13 @@ bool is_virtio(Element disk) {
 void put_boot_disk_first(Reading& reading, std::vector<Element>& disks) {
   const bool cdrom_first = Xml::has(reading.xml.root(), "os/boot[1]/@dev = 'cdrom'");
   const auto first = std::ranges::min_element(disks, {}, [&](Element disk) {
-    return std::pair(disk.child("boot").attribute("order").as_uint(UINT_MAX), Xml::has(disk, "@device='cdrom'") != cdrom_first);
+    return std::pair(disk.child("boot").attribute("order").as_uint(UINT_MAX),
+                     Xml::has(disk, "@device='cdrom'") != cdrom_first);
   });
   if (first == disks.end()) return;
   const auto is_named_alike = [&](Element disk) {
-    return is_virtio(disk) == is_virtio(*first) && Xml::has(disk, "@device='cdrom'") == Xml::has(*first, "@device='cdrom'");
+    return is_virtio(disk) == is_virtio(*first) &&
+           Xml::has(disk, "@device='cdrom'") == Xml::has(*first, "@device='cdrom'");
   };
   if (std::any_of(disks.begin(), first, is_named_alike))
     reading.lose(first->child("target"), "the disk that the guest boots from becomes its first, so their names change");
@@ -61,12 +63,14 @@ void read_disk(Reading& reading, Element element) {
   disk.set_serial(xml.take(element, "serial"));
   disk.set_write_through(!xml.take(element, "driver/@cache[.='writethrough' or .='directsync']").empty());
   read_bus(reading, element, disk);
-  xml.take_all(element, "@type | source/@index | driver/@name[.='qemu'] | driver/@io | driver/@discard[.='unmap'] | "
-                        "driver/@cache[.='none' or .='writeback' or .='default']");
+  xml.take_all(element,
+               "@type | source/@index | driver/@name[.='qemu'] | driver/@io | driver/@discard[.='unmap'] | "
+               "driver/@cache[.='none' or .='writeback' or .='default']");
 
   DiskFile file{.is_qcow2 = xml.take(element, "driver/@type") == "qcow2",
                 .has_no_more_bases = Xml::has(element, ".//backingStore[not(*)]")};
-  for (const Element base : Xml::all(element, ".//backingStore[*]")) file.bases.push_back(Xml::peek(base, "source/@file"));
+  for (const Element base : Xml::all(element, ".//backingStore[*]"))
+    file.bases.push_back(Xml::peek(base, "source/@file"));
   xml.take_all(element, "backingStore");
   reading.domain.disk_files[disk.image()] = std::move(file);
 }

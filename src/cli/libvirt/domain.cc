@@ -9,8 +9,8 @@
 namespace baton::cli::libvirt {
 namespace {
 
-// Every guest of Baton's has the same, or it is only libvirt's record of its own doings. A match takes all that is within
-// it, so a path names attributes wherever an element could also hold something that matters.
+// Every guest of Baton's has the same, or it is only libvirt's record of its own doings. A match takes all that is
+// within it, so a path names attributes wherever an element could also hold something that matters.
 constexpr const char* kNoLoss[] = {
     "@id",
     "resource/partition[.='/machine']",
@@ -34,7 +34,8 @@ constexpr const char* kNoLoss[] = {
     "devices/memballoon[@model='virtio' or @model='none']/@*[name()='model' or name()='freePageReporting']",
     "devices/rng[@model='virtio']/@model | devices/rng[@model='virtio']/backend[@model='random']",
     "devices/*[self::disk or self::interface]/alias | devices/disk/address[@type='drive']",
-    "devices/*[self::controller[@model='virtio-scsi'] or self::memballoon or self::rng]/*[self::alias or self::address]",
+    "devices/*[self::controller[@model='virtio-scsi'] or self::memballoon or self::rng]/*[self::alias or "
+    "self::address]",
 };
 
 // What it means to lose the commoner things.
@@ -42,7 +43,8 @@ constexpr std::pair<const char*, const char*> kLosses[] = {
     {"title | description | metadata/*", "Baton keeps no notes on a VM"},
     {"devices/graphics | devices/video | devices/sound | devices/audio | devices/channel[@type='spicevmc']",
      "the guest has no display or sound, only a serial console"},
-    {"devices/controller[@type='usb'] | devices/input | devices/redirdev | devices/hub", "the guest has no USB or mouse"},
+    {"devices/controller[@type='usb'] | devices/input | devices/redirdev | devices/hub",
+     "the guest has no USB or mouse"},
     {"devices/tpm", "the guest has no TPM, so what it has sealed there, such as a disk's key, is out of reach"},
     {"devices/hostdev", "give the guest a device of its host's with --vfio"},
     {"devices/filesystem", "the guest cannot mount its host's folders"},

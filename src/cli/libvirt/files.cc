@@ -105,8 +105,10 @@ fs::path Files::hold(const fs::path& path, Use use) {
     refuse(path, "is not a file on this machine; run the import where the domain's files are");
   fs::path found = fs::canonical(path);
   if (const fs::path owner = found.string() + ".owner"; fs::is_symlink(owner) && fs::read_symlink(owner) != vm_)
-    refuse(path, fmt::format("belongs to VM {}; if that is deleted, remove {}", fs::read_symlink(owner).string(), owner.string()));
-  if (use == Use::kWritten && std::ranges::count(steps_, found, &Step::from) > 0) refuse(path, "is in the domain twice");
+    refuse(path, fmt::format("belongs to VM {}; if that is deleted, remove {}", fs::read_symlink(owner).string(),
+                             owner.string()));
+  if (use == Use::kWritten && std::ranges::count(steps_, found, &Step::from) > 0)
+    refuse(path, "is in the domain twice");
   locks_.push_back(keep_writers_off(found, use == Use::kWritten));
   return found;
 }
@@ -123,7 +125,9 @@ void Files::add_disk(v1::QemuDisk& disk, const DiskFile& file) {
     chain.push_back({hold(opened, Use::kRead), base->format == "qcow2", fs::is_symlink(opened)});
   }
   const auto bases = std::span(chain).subspan(1);
-  const auto is_stated = [](const std::string& stated, const Source& base) { return fs::weakly_canonical(stated) == base.path; };
+  const auto is_stated = [](const std::string& stated, const Source& base) {
+    return fs::weakly_canonical(stated) == base.path;
+  };
   const auto [stated, found] = std::ranges::mismatch(file.bases, bases, is_stated);
   if (stated != file.bases.end() || (file.has_no_more_bases && found != bases.end()))
     refuse(disk.image(), "names other backing files than the XML does; set the right ones with `qemu-img rebase -u`");
@@ -134,7 +138,8 @@ void Files::add_disk(v1::QemuDisk& disk, const DiskFile& file) {
     const Use its_use = &source == &chain.front() ? use : &source == &chain.back() ? Use::kShared : Use::kRead;
     names.insert(names.begin(), place(source, its_use, may_stay, names.empty() ? "" : names.front()));
     std::error_code absent;
-    const bool stays = std::ranges::find(steps_, names.front(), &Step::name)->how == How::kLink || fs::equivalent(folder_ / names.front(), source.path, absent);
+    const bool stays = std::ranges::find(steps_, names.front(), &Step::name)->how == How::kLink ||
+                       fs::equivalent(folder_ / names.front(), source.path, absent);
     may_stay = stays && !source.is_named_by_link;
   }
   disk.set_image(names.front());
@@ -175,8 +180,8 @@ void Files::copy(const Step& step) {
   qemu::run_tool({"install", "--mode=600", "/dev/null", partial});
   qemu::run_tool({"cp", "--sparse=always", "--reflink=auto", step.from, partial});
   if (!step.base.empty()) {
-    qemu::run_tool({"qemu-img", "rebase", "-u", "-f", "qcow2", "-F", step.base.ends_with(".qcow2") ? "qcow2" : "raw", "-b",
-                    (folder_ / step.base).lexically_relative(path.parent_path()), partial});
+    qemu::run_tool({"qemu-img", "rebase", "-u", "-f", "qcow2", "-F", step.base.ends_with(".qcow2") ? "qcow2" : "raw",
+                    "-b", (folder_ / step.base).lexically_relative(path.parent_path()), partial});
   }
   make_like(partial, folder_);
   sync(partial);
@@ -184,7 +189,8 @@ void Files::copy(const Step& step) {
   fs::create_hard_link(partial, path, error);
   // Another import may have brought the same base meanwhile.
   const bool is_shared = fs::path(step.name).parent_path() == kSharedFolder;
-  if (error && !(is_shared && have_same_content(partial, path))) throw_system_error("cannot create " + path.string(), error.value());
+  if (error && !(is_shared && have_same_content(partial, path)))
+    throw_system_error("cannot create " + path.string(), error.value());
   if (!is_shared) made_.push_back(path);
   fs::remove(partial);
 }

@@ -58,8 +58,9 @@ void read_cpu(Reading& reading) {
 void read_firmware(Reading& reading, Element os) {
   Xml& xml = reading.xml;
   if (!Xml::has(os, "loader[@type='pflash' and text()] and nvram[text() or source/@file]")) {
-    reading.refuse(os, "@firmware[.='efi'] | loader[@type='pflash' or @secure='yes']",
-                   "the XML does not name both of UEFI's files; `virsh define` it, and import what `virsh dumpxml` prints");
+    reading.refuse(
+        os, "@firmware[.='efi'] | loader[@type='pflash' or @secure='yes']",
+        "the XML does not name both of UEFI's files; `virsh define` it, and import what `virsh dumpxml` prints");
     xml.take_all(os, "@firmware[.='bios']");
     return;
   }
@@ -93,8 +94,10 @@ void read_identity(Reading& reading) {
 void read_machine(Reading& reading) {
   Xml& xml = reading.xml;
   const Element os = xml.root().child("os");
-  reading.refuse(xml.root(), "@type[. != 'kvm' and . != 'qemu'] | os/type[. != 'hvm'] | os/type/@arch[. != 'x86_64' and . != 'i686']",
-                 "Baton runs only QEMU's x86 guests");
+  reading.refuse(
+      xml.root(),
+      "@type[. != 'kvm' and . != 'qemu'] | os/type[. != 'hvm'] | os/type/@arch[. != 'x86_64' and . != 'i686']",
+      "Baton runs only QEMU's x86 guests");
   reading.refuse(xml.root(), "launchSecurity", "Baton cannot keep a guest's memory from its host");
   xml.take(os, "type");
   xml.take_all(xml.root(), "@type | os/type/@arch");

@@ -1,10 +1,11 @@
 // A domain's NICs. One whose network the XML does not fully describe needs the operator's word.
+#include "qemu/settings/nics.h"
+
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include "cli/error.h"
 #include "cli/libvirt/reading.h"
-#include "qemu/settings/nics.h"
 
 namespace baton::cli::libvirt {
 namespace {
@@ -14,12 +15,13 @@ constexpr uint32_t kLastPciBus = 16;
 void read_vlans(Reading& reading, Element interface, v1::QemuNic& nic) {
   const std::vector<Element> tags = Xml::all(interface, "vlan/tag");
   const bool is_trunk = reading.xml.take(interface, "vlan/@trunk") == "yes" || tags.size() > 1;
-  reading.refuse(interface, "vlan[not(tag)] | vlan/*[not(self::tag) or not(@id > 0)]", "give each tag an id from 1 to 4094");
+  reading.refuse(interface, "vlan[not(tag)] | vlan/*[not(self::tag) or not(@id > 0)]",
+                 "give each tag an id from 1 to 4094");
   for (const Element tag : tags) {
     const auto id = static_cast<uint32_t>(reading.take_number(tag, "@id").value_or(0));
-    const bool is_untagged = !reading.xml.take(tag, "@nativeMode[.='untagged']").empty() ||
-                             (!is_trunk && !Xml::has(tag, "@nativeMode"));
-    is_untagged && nic.vlan() == 0 ? nic.set_vlan(id) : nic.add_trunk(id);
+    const bool is_untagged =
+        !reading.xml.take(tag, "@nativeMode[.='untagged']").empty() || (!is_trunk && !Xml::has(tag, "@nativeMode"));
+    is_untagged&& nic.vlan() == 0 ? nic.set_vlan(id) : nic.add_trunk(id);
   }
 }
 
@@ -35,7 +37,8 @@ void read_address(Reading& reading, Element interface, v1::QemuNic& nic) {
   }
   reading.xml.take_all(address, "@*");
   if (nic.pci_bus() == 0)
-    reading.lose(address ? address : interface, "the NIC gets another PCI address, so its name in the guest may change");
+    reading.lose(address ? address : interface,
+                 "the NIC gets another PCI address, so its name in the guest may change");
 }
 
 void read_device(Reading& reading, Element interface, const Choices& choices, v1::QemuNic& nic) {
@@ -43,7 +46,8 @@ void read_device(Reading& reading, Element interface, const Choices& choices, v1
   nic.set_mac(absl::AsciiStrToLower(xml.take(interface, "mac/@address")));
   nic.set_queues(reading.take_number(interface, "driver/@queues").value_or(0));
   const std::string driver = xml.take(interface, "driver/@name");
-  nic.set_vhost(driver == "vhost" || (driver.empty() && choices.hosts_have_vhost && Xml::has(xml.root(), "@type='kvm'")));
+  nic.set_vhost(driver == "vhost" ||
+                (driver.empty() && choices.hosts_have_vhost && Xml::has(xml.root(), "@type='kvm'")));
   const std::string model = xml.take(interface, "model/@type");
   if (model != "virtio") {
     reading.lose(model.empty() ? interface : interface.child("model"),
@@ -58,7 +62,8 @@ void read_device(Reading& reading, Element interface, const Choices& choices, v1
 std::string choose_network(Reading& reading, Element interface, const Choices& choices, v1::QemuNic& nic) {
   Xml& xml = reading.xml;
   std::vector<std::string> keys{nic.mac()};
-  for (const char* path : {"source/@network", "source/@bridge", "source/@dev"}) keys.push_back(Xml::peek(interface, path));
+  for (const char* path : {"source/@network", "source/@bridge", "source/@dev"})
+    keys.push_back(Xml::peek(interface, path));
   std::erase(keys, "");
   const bool is_on_bridge = xml.take(interface, "@type") == "bridge";
   nic.set_bridge(xml.take(interface, "source/@bridge"));
@@ -78,9 +83,8 @@ std::string choose_network(Reading& reading, Element interface, const Choices& c
   const bool is_neutrons = Xml::has(xml.root(), "metadata/*[contains(namespace-uri(), 'openstack.org')]");
   if (is_on_bridge && !is_neutrons) return "";
   const char* why = is_neutrons ? "only Neutron knows this NIC's network" : "this NIC is not on a bridge of its host's";
-  reading.domain.obstacles.push_back(
-      {xml.part(interface),
-       fmt::format("{}; give --network {}=BRIDGE[,vlan=ID]", why, keys.empty() ? "MAC" : keys.front())});
+  reading.domain.obstacles.push_back({xml.part(interface), fmt::format("{}; give --network {}=BRIDGE[,vlan=ID]", why,
+                                                                       keys.empty() ? "MAC" : keys.front())});
   return "";
 }
 
@@ -96,7 +100,8 @@ void read_nics(Reading& reading, const Choices& choices) {
   }
   for (const auto& [key, unused] : choices.networks) {
     if (used.contains(key)) continue;
-    throw Error(Exit::kBadInput, fmt::format("--network {}: no NIC has that MAC address, network, bridge or device", key));
+    throw Error(Exit::kBadInput,
+                fmt::format("--network {}: no NIC has that MAC address, network, bridge or device", key));
   }
 }
 

@@ -41,7 +41,8 @@ Descriptor keep_writers_off(const fs::path& path, bool is_to_be_written) {
   Descriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
   if (!file) throw_system_error("cannot read " + path.string());
   flock ours{.l_type = F_RDLCK, .l_start = kByteAgainstWriters, .l_len = 1};
-  flock theirs = is_to_be_written ? flock{.l_type = F_WRLCK} : flock{.l_type = F_WRLCK, .l_start = kByteOfWriters, .l_len = 1};
+  flock theirs =
+      is_to_be_written ? flock{.l_type = F_WRLCK} : flock{.l_type = F_WRLCK, .l_start = kByteOfWriters, .l_len = 1};
   const bool is_held = ::fcntl(file.get(), F_OFD_SETLK, &ours) == 0;
   if ((!is_held && errno != EAGAIN && errno != EACCES) || ::fcntl(file.get(), F_OFD_GETLK, &theirs) != 0)
     throw_system_error("cannot tell whether " + path.string() + " is in use, since its locks do not work");

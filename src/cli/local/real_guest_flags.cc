@@ -13,9 +13,9 @@
 #include "cli/error.h"
 #include "hypervisor/backends.h"
 #include "qemu/settings/changes.h"
-#include "settings/flags.h"
 #include "qemu/settings/images.h"
 #include "qemu/settings/settings.h"
+#include "settings/flags.h"
 
 namespace baton::cli {
 namespace {
@@ -167,7 +167,8 @@ v1::QemuNic parse_nic(const std::string& flag, const std::string& text) {
     } else if (part == "vhost") {
       nic.set_vhost(true);
     } else {
-      throw CLI::ValidationError(flag, "'" + part + "' is none of mac=MAC, vlan=ID, trunk=ID+ID, queues=N, vhost and pci-bus=N");
+      throw CLI::ValidationError(
+          flag, "'" + part + "' is none of mac=MAC, vlan=ID, trunk=ID+ID, queues=N, vhost and pci-bus=N");
     }
   }
   return nic;
@@ -175,7 +176,9 @@ v1::QemuNic parse_nic(const std::string& flag, const std::string& text) {
 
 void add_flags_to_change_a_guest(CLI::App& command, v1::VmSpec& spec) {
   add_real_guest_flags(command, spec);
-  settings::add_size(command, "--memory", [&spec](Bytes size) { spec.set_memory_bytes(size.count()); }, "Its memory")->group(kGroup);
+  settings::add_size(
+      command, "--memory", [&spec](Bytes size) { spec.set_memory_bytes(size.count()); }, "Its memory")
+      ->group(kGroup);
 }
 
 std::set<std::string> fields_set_by(const std::string& flag) {

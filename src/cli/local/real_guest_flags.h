@@ -11,7 +11,8 @@ namespace baton::cli {
 void add_real_guest_flags(CLI::App& create, v1::VmSpec& spec);
 // The same and --memory, for a guest that has a spec already.
 void add_flags_to_change_a_guest(CLI::App& command, v1::VmSpec& spec);
-// As in v1.SetVmSpecRequest.fields: those that one such flag sets, named without its dashes; and those of all that were given.
+// As in v1.SetVmSpecRequest.fields: those that one such flag sets, named without its dashes; and those of all that were
+// given.
 std::set<std::string> fields_set_by(const std::string& flag);
 std::set<std::string> fields_given_to(const CLI::App& command);
 // What --nic takes.

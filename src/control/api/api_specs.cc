@@ -20,7 +20,8 @@ namespace {
 
 absl::Status check_stopped(const cluster::VmRecord& record, const Context& context) {
   const std::string& name = record.name();
-  if (!hypervisor::is_real_guest(record.spec())) return refused("VM {} is simulated, so only its policy can change", name);
+  if (!hypervisor::is_real_guest(record.spec()))
+    return refused("VM {} is simulated, so only its policy can change", name);
   if (record.deleting()) return refused("VM {} is being deleted", name);
   if (!context.is_current(record)) return refused("VM {} has not been found since the store was restored", name);
   if (!migration::is_powered_off(record)) return refused("VM {0} has not stopped; run 'baton vm stop {0}' first", name);
@@ -48,7 +49,8 @@ Resources growth(const Resources& before, const Resources& after) {
 // As for a new VM.
 absl::Status take_room(Parts& parts, const Host& host, const Need& more, Calls::Write& write) {
   parts.recovery_room.update();
-  const absl::StatusOr<const Host*> usable = usable_host(host.name, {.need = more}, parts.context.fleet, parts.placement);
+  const absl::StatusOr<const Host*> usable =
+      usable_host(host.name, {.need = more}, parts.context.fleet, parts.placement);
   if (!usable.ok()) return usable.status();
   const uint32_t reserve = parts.power.table.policy().reserve_percent();
   if (reserve > 0 && parts.spare_room.percent_without({}, more.resources) < reserve)
@@ -92,10 +94,11 @@ absl::StatusOr<Calls::Write> plan_spec(Parts& parts, const v1::SetVmSpecRequest&
   complete_guest(spec, *vm->owner, context.fleet);
 
   const Calls::Subjects subjects{"spec of " + vm->name, {request.fields().begin(), request.fields().end()}};
-  Calls::Write write{.names = {vm->name},
-                     .vm_ids = {record.id()},
-                     .detail = fmt::format("{}", fmt::join(Names(request.fields().begin(), request.fields().end()), " ")),
-                     .decides = {subjects}};
+  Calls::Write write{
+      .names = {vm->name},
+      .vm_ids = {record.id()},
+      .detail = fmt::format("{}", fmt::join(Names(request.fields().begin(), request.fields().end()), " ")),
+      .decides = {subjects}};
   if (status = yield_to_later_calls(write, subjects, seen, context.fleet); !status.ok()) return status;
   if (status = reserve_mac_addresses(write.transaction, record, context.fleet); !status.ok()) return status;
   swap_in(write.transaction, vm->record, vm->revision, record);

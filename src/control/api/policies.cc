@@ -124,7 +124,8 @@ absl::Status set_policy(cluster::VmRecord& record, const v1::VmPolicy& policy, c
   if (policy.when_stuck() != record.policy().when_stuck()) {
     const bool allows_one = policy.when_stuck() != v1::VmPolicy::WAIT;
     // One of 0.3.0 would leave a guest stopped that had been shut down for a restart.
-    if (absl::Status status = allows_one ? check_controllers(parts, "--when-stuck") : absl::OkStatus(); !status.ok()) return status;
+    if (absl::Status status = allows_one ? check_controllers(parts, "--when-stuck") : absl::OkStatus(); !status.ok())
+      return status;
     record.set_restart_allowed_at(policy.when_stuck() == v1::VmPolicy::RESTART ? context.clock.now_ms() : 0);
   }
   *record.mutable_policy() = policy;

@@ -238,7 +238,8 @@ void Placement::on_caught_up() {
 
 void Placement::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
   const bool existed = !before.name().empty();
-  const bool has_new_spec = vm && before.spec().has_qemu() && Need::to_boot(before.spec()) != Need::to_boot(vm->record.spec());
+  const bool has_new_spec =
+      vm && before.spec().has_qemu() && Need::to_boot(before.spec()) != Need::to_boot(vm->record.spec());
   if (!existed || !vm || before.id() != vm->record.id() || has_new_spec) {
     if (existed) reserves_.running.remove(Need::to_boot(before.spec()));
     if (vm) reserves_.running.add(Need::to_boot(vm->record.spec()));

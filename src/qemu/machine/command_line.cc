@@ -29,7 +29,8 @@ void add_nic(CommandLine& command, const VmName& vm, const v1::QemuSettings& set
   const size_t queues = nic.queues().size();
   const auto pass = [&](const char* option, const std::vector<Descriptor>& files) {
     std::string text = fmt::format(",{}{}", option, queues > 1 ? "s" : "");
-    for (char before = '='; const Descriptor& file : files) text += std::exchange(before, ':') + command.pass(file.get());
+    for (char before = '='; const Descriptor& file : files)
+      text += std::exchange(before, ':') + command.pass(file.get());
     return text;
   };
   std::string backend = fmt::format("tap,id=nic{}", number) + pass("fd", nic.queues());

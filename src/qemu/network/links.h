@@ -38,7 +38,8 @@ struct Link {
 int index_of(const std::string& name);
 // Nothing if the kernel will not say. This waits for the kernel's lock on all network devices, as the next does.
 std::optional<Link> link_at(int index);
-// Puts a port of that Linux bridge in the NIC's VLANs, and takes it out of the bridge's default one. Throws if it fails.
+// Puts a port of that Linux bridge in the NIC's VLANs, and takes it out of the bridge's default one. Throws if it
+// fails.
 void set_vlans(int port, const Link& bridge, const v1::QemuNic& nic);
 
 ifreq request_for(const std::string& name);

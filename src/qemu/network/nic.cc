@@ -149,7 +149,8 @@ void Nic::follow_mtu() {
 bool Nic::forwards() {
   const std::optional<Link> tap = link_at(tap_->index);
   if (std::array<char, IF_NAMESIZE> name{}; !tap && !::if_indextoname(tap_->index, name.data()) && errno == ENXIO)
-    throw std::runtime_error("tap " + tap_->name + " has been deleted; migrate or restart the guest to give it another");
+    throw std::runtime_error("tap " + tap_->name +
+                             " has been deleted; migrate or restart the guest to give it another");
   if (!tap) return true;
   follow_mtu();
   return port_->forwards(*tap);

@@ -19,7 +19,8 @@ std::string ovs_vsctl(Words words) try {
   words.insert(words.begin(), {"ovs-vsctl", "--timeout=5"});
   return run_tool(words);
 } catch (const std::exception& error) {
-  throw std::runtime_error(fmt::format("Open vSwitch did not take the tap: {:.200}; see docs/networks.md", error.what()));
+  throw std::runtime_error(
+      fmt::format("Open vSwitch did not take the tap: {:.200}; see docs/networks.md", error.what()));
 }
 
 // A VM's process may be killed, so each new port clears away those of taps that are gone.

@@ -28,8 +28,8 @@ struct Arrival {
 };
 
 Levels levels_needed_to_boot(const v1::VmSpec& spec);
-// Those, and those of its present host's levels that the guest can use. It does not come to need more merely by moving to a host
-// that has more, or it could never move back; but it does if an operator changes a level under it.
+// Those, and those of its present host's levels that the guest can use. It does not come to need more merely by moving
+// to a host that has more, or it could never move back; but it does if an operator changes a level under it.
 Levels levels_needed_by(const v1::VmSpec& spec, const Levels& of_host, const Arrival& arrival);
 // Those of `needed` that are lower in `offered`.
 Levels shortfall(const Levels& needed, const Levels& offered);

@@ -39,7 +39,8 @@ std::string text_of(const std::string& name) {
   std::ifstream file(name == "-" ? "/dev/stdin" : name, std::ios::binary);
   std::string text(kLargest, '\0');
   file.read(text.data(), kLargest);
-  if (!file.eof()) throw Error(Exit::kBadInput, fmt::format("cannot read {}, or it is too large for a domain's XML", name));
+  if (!file.eof())
+    throw Error(Exit::kBadInput, fmt::format("cannot read {}, or it is too large for a domain's XML", name));
   text.resize(file.gcount());
   return text;
 }
@@ -47,14 +48,17 @@ std::string text_of(const std::string& name) {
 std::filesystem::path folder_of_images(const Context& context, const std::string& given) {
   if (given.empty() && !context.flags.controllers.empty())
     throw Error(Exit::kBadInput, "give --images: where this machine has the folder \"images\" of the hosts' storage");
-  std::filesystem::path folder = given.empty() ? LocalCluster::open(context.flags.dir).images() : std::filesystem::path(given);
-  if (!std::filesystem::is_directory(folder)) throw Error(Exit::kBadInput, "there is no folder of images at " + folder.string());
+  std::filesystem::path folder =
+      given.empty() ? LocalCluster::open(context.flags.dir).images() : std::filesystem::path(given);
+  if (!std::filesystem::is_directory(folder))
+    throw Error(Exit::kBadInput, "there is no folder of images at " + folder.string());
   return folder;
 }
 
 std::vector<v1::Host> hosts_of_real_guests(Context& context) {
   std::vector<v1::Host> hosts = context.client().list(v1::ListHostsRequest{}, SIZE_MAX);
-  std::erase_if(hosts, [](const v1::Host& host) { return !hypervisor::has_backend(host.spec(), hypervisor::kQemuBackend); });
+  std::erase_if(hosts,
+                [](const v1::Host& host) { return !hypervisor::has_backend(host.spec(), hypervisor::kQemuBackend); });
   return hosts;
 }
 
@@ -74,12 +78,14 @@ std::string in_words(const char* heading, const std::vector<Finding>& findings) 
 
 nlohmann::json in_json(const std::vector<Finding>& findings) {
   auto list = nlohmann::json::array();
-  for (const auto& [part, meaning] : findings) list.push_back({{"line", part.line}, {"what", part.what}, {"meaning", meaning}});
+  for (const auto& [part, meaning] : findings)
+    list.push_back({{"line", part.line}, {"what", part.what}, {"meaning", meaning}});
   return list;
 }
 
 View view_of(const Domain& domain, const std::vector<Files::Step>& steps) {
-  std::string text = in_words("Cannot be carried over", domain.losses) + in_words("Cannot be imported", domain.obstacles);
+  std::string text =
+      in_words("Cannot be carried over", domain.losses) + in_words("Cannot be imported", domain.obstacles);
   nlohmann::json json{{"name", domain.name},
                       {"spec", nlohmann::json::parse(to_json(domain.spec))},
                       {"losses", in_json(domain.losses)},
@@ -96,14 +102,16 @@ View view_of(const Domain& domain, const std::vector<Files::Step>& steps) {
 
 // The controller would refuse these too, but only once the files had been copied.
 void check_request(Context& context, const v1::CreateVmRequest& request) {
-  if (const std::string problem = qemu::problem_with(request.spec()); !problem.empty()) throw Error(Exit::kBadInput, problem);
+  if (const std::string problem = qemu::problem_with(request.spec()); !problem.empty())
+    throw Error(Exit::kBadInput, problem);
   try {
     context.client().get(&Stub::GetVm, request.name());
   } catch (const Error& error) {
     if (error.exit() == Exit::kNotFound) return;
     throw;
   }
-  throw Error(Exit::kRefused, fmt::format("there is already a VM named {}; choose another with --name", request.name()));
+  throw Error(Exit::kRefused,
+              fmt::format("there is already a VM named {}; choose another with --name", request.name()));
 }
 
 Domain domain_of(Context& context, const CLI::App& command, const ImportArguments& arguments) {
@@ -151,7 +159,8 @@ void import(Context& context, const CLI::App& command, const ImportArguments& ar
   const View plan = view_of(domain, files.steps());
   arguments.dry_run || !is_accepted ? context.print(plan) : context.say(plan.text);
   if (!is_accepted) {
-    throw Error(Exit::kRefused, fmt::format("nothing was done. To import {} without what is listed, add --accept-losses", domain.name));
+    throw Error(Exit::kRefused,
+                fmt::format("nothing was done. To import {} without what is listed, add --accept-losses", domain.name));
   }
   if (arguments.dry_run) return;
   qemu::mark_machine_type(*request.mutable_spec()->mutable_qemu());
@@ -175,9 +184,11 @@ void add_vm_import_command(CLI::App& vm, Context& context) {
   CLI::App& command = add_command(vm, "import", "Create a VM from a libvirt domain that is shut down, and start it",
                                   {"baton vm import db.xml --images /mnt/baton/images --dry-run",
                                    "baton vm import db.xml --network default=br0,vlan=10 --accept-losses"});
-  auto& arguments = on_run<ImportArguments>(command, [&](const ImportArguments& given) { import(context, command, given); });
+  auto& arguments =
+      on_run<ImportArguments>(command, [&](const ImportArguments& given) { import(context, command, given); });
   add_text(command, "FILE", &arguments.file, "What `virsh dumpxml` printed, or - to read it")->required();
-  command.add_option("--images", arguments.images, "The folder of images on the hosts' storage, as this machine has it")
+  command
+      .add_option("--images", arguments.images, "The folder of images on the hosts' storage, as this machine has it")
       ->type_name("DIR");
   command
       .add_option_function<std::vector<std::string>>(
@@ -192,7 +203,8 @@ void add_vm_import_command(CLI::App& vm, Context& context) {
   command.add_flag("--no-wait", arguments.no_wait, "Return as soon as it is accepted");
   add_flags_to_change_a_guest(command, *arguments.request.mutable_spec());
   // The files and the NICs are the domain's.
-  for (const char* flag : {"--disk", "--nic", "--kernel", "--initrd", "--uefi"}) command.remove_option(command.get_option_no_throw(flag));
+  for (const char* flag : {"--disk", "--nic", "--kernel", "--initrd", "--uefi"})
+    command.remove_option(command.get_option_no_throw(flag));
   add_policy_flags(command, *arguments.request.mutable_policy());
 }
 

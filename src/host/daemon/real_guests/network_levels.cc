@@ -24,7 +24,9 @@ qemu::Levels vlan_levels_of(const std::vector<std::string>& bridges) {
 }  // namespace
 
 NetworkLevels::NetworkLevels(std::vector<std::string> bridges)
-    : bridges_(std::move(bridges)), of_vlans_(vlan_levels_of(bridges_)), read_vlans_at_(Time::clock::now() + kReadVlansEvery) {
+    : bridges_(std::move(bridges)),
+      of_vlans_(vlan_levels_of(bridges_)),
+      read_vlans_at_(Time::clock::now() + kReadVlansEvery) {
   try {
     if (!bridges_.empty()) of_kernel_[qemu::kUdpSegmentation] = qemu::Tap().udp_segmentation;
   } catch (const std::exception& error) {
