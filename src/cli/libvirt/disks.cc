@@ -21,6 +21,7 @@ bool is_virtio(Element disk) {
 
 // Baton boots from the first.
 void put_boot_disk_first(Reading& reading, std::vector<Element>& disks) {
+  reading.xml.take_all(reading.xml.root(), "os/boot/@dev[.='hd' or .='cdrom'] | devices/disk/boot/@order");
   const bool cdrom_first = Xml::has(reading.xml.root(), "os/boot[1]/@dev = 'cdrom'");
   const auto first = std::ranges::min_element(disks, {}, [&](Element disk) {
     return std::pair(disk.child("boot").attribute("order").as_uint(UINT_MAX),
@@ -34,7 +35,6 @@ void put_boot_disk_first(Reading& reading, std::vector<Element>& disks) {
   if (std::any_of(disks.begin(), first, is_named_alike))
     reading.lose(first->child("target"), "the disk that the guest boots from becomes its first, so their names change");
   std::rotate(disks.begin(), first, first + 1);
-  reading.xml.take_all(reading.xml.root(), "os/boot/@dev[.='hd' or .='cdrom'] | devices/disk/boot/@order");
 }
 
 bool can_be_carried(Reading& reading, Element disk) {

@@ -1,0 +1,258 @@
+"""baton vm import. virt-install 4.1 and libvirt 11.3 wrote two of the domains. scripts/from-libvirt runs a real one."""
+
+import hashlib
+import json
+import shutil
+import subprocess
+import types
+from pathlib import Path
+
+import pytest
+from support.bridges import shell
+from support.cluster import Cluster
+from support.real_guests import BOOT, PATIENT, Guest, fill_with_images, own_network, qemu_img
+
+DOMAINS = Path(__file__).parent / "domains"
+INSTANCE = "var/lib/nova/instances/8d3f6c1e"
+DISK = "<disk type='file'><driver type='{format}'/><source file='{file}'/><target dev='{dev}'/>{more}</disk>"
+
+
+def overlay(path, base, format="raw"):
+    qemu_img("create", "-f", "qcow2", "-F", format, "-b", base, path)
+
+
+@pytest.fixture
+def site(tmp_path):
+    """`old` stands for the root of libvirt's host, and has the files that the domains name."""
+    old, images = tmp_path / "old", tmp_path / "images"
+    folder = old / "var/lib/libvirt/images"
+    for each in (images, folder, old / INSTANCE, old / INSTANCE / "../_base", old / "usr/share/OVMF"):
+        each.mkdir(parents=True)
+    fill_with_images(old)
+    for name in ("web.qcow2", "base.qcow2"):
+        qemu_img("create", "-f", "qcow2", folder / name, "8M")
+    for path in (folder / "data.img", folder / "seed.iso", old / INSTANCE / "disk.config", old / INSTANCE / "../_base/3f9a"):
+        qemu_img("create", "-f", "raw", path, "8M")
+    for name in ("OVMF_CODE_4M.ms.fd", "OVMF_VARS_4M.ms.fd"):
+        (old / "usr/share/OVMF" / name).write_text(name)
+    overlay(folder / "root.qcow2", folder / "base.qcow2", "qcow2")
+    overlay(old / INSTANCE / "disk", (old / INSTANCE / "../_base/3f9a").resolve())
+    with own_network("br0", "192.0.2.1/24"), Cluster("--images", images, "--bridge", "br0", "--hosts", 2) as cluster:
+        yield types.SimpleNamespace(cluster=cluster, old=old, images=images, folder=folder)
+
+
+def sample(site, name):
+    text = (DOMAINS / f"{name}.xml").read_text()
+    return text.replace("/var/lib/", f"{site.old}/var/lib/").replace("/usr/share/", f"{site.old}/usr/share/")
+
+
+def disk(file, dev="vda", format="qcow2", more=""):
+    return DISK.format(file=file, dev=dev, format=format, more=more)
+
+
+def small(site, devices="", more="", name="web"):
+    """It boots the small guest, and loses nothing."""
+    boot = f"<kernel>{site.old}/kernel</kernel><initrd>{site.old}/initrd</initrd><cmdline>{BOOT}</cmdline>"
+    return f"""<domain type='qemu'><name>{name}</name><memory unit='MiB'>128</memory>
+        <os><type machine='q35'>hvm</type>{boot}</os>{more}
+        <devices><console type='pty'/>{devices}</devices></domain>"""
+
+
+def interface(more="", source="type='bridge'><source bridge='br0'/"):
+    return f"<interface {source}><mac address='52:54:00:00:00:01'/><model type='virtio'/>{more}</interface>"
+
+
+def run(site, text, *flags, status=0):
+    return site.cluster.run("vm", "import", "-", *flags, input=text, status=status)
+
+
+def plan(site, text, *flags, status=0):
+    return json.loads(run(site, text, "--json", "--dry-run", "--accept-losses", *flags, status=status).stdout)
+
+
+def listed(findings):
+    return [finding["what"] for finding in findings]
+
+
+def contents(folder):
+    files = (path for path in folder.rglob("*") if path.is_file())
+    return {str(path.relative_to(folder)): hashlib.sha256(path.read_bytes()).hexdigest() for path in files}
+
+
+def test_a_domain_as_dumpxml_writes_it(site):
+    found = plan(site, sample(site, "dumpxml"))
+    spec = found["spec"]["qemu"]
+    assert (found["name"], found["spec"]["memory_bytes"], spec["vcpus"]) == ("db", str(1 << 30), 2)
+    assert (spec["uuid"], spec["guest_agent"]) == ("094e3b88-a784-4420-a0c0-ff64a9c7744d", True)
+    assert (spec["cpu_model"], spec["cpu_flags"]) == ("Nehalem", ["+hypervisor"])
+    firmware = {"firmware": "@imported/OVMF_CODE_4M.ms.fd", "variables": "db/OVMF_VARS_4M.ms.fd", "secure": True}
+    assert spec["uefi"] == firmware
+    assert [(each["image"], each["bases"], each["bus"], each["serial"], each["read_only"]) for each in spec["disks"]] == [
+        ("db/root.qcow2", ["@imported/base.qcow2"], "VIRTIO", "root-1", False),
+        ("db/seed.iso", [], "VIRTIO", "", True),
+        ("db/data.img", [], "SCSI", "data-1", False),
+    ]
+    (nic,) = spec["nics"]
+    assert (nic["bridge"], nic["mac"], nic["queues"], nic["pci_bus"]) == ("br0", "52:54:00:12:34:56", 2, 1)
+    assert [what.split()[0] for what in listed(found["losses"])] == [
+        "metadata/libosinfo:libosinfo",
+        *["clock/timer"] * 3,
+        *["devices/disk/address"] * 2,
+        "devices/controller",
+    ]
+    assert not contents(site.images) and not site.cluster.listing()
+
+
+def test_a_domain_as_virt_install_writes_it_needs_a_bridge_for_its_network(site):
+    text = sample(site, "virt-install")
+    assert "--network 52:54:00:ec:0c:5f=BRIDGE" in run(site, text, "--accept-losses", status=4).stdout
+    assert "no NIC has that" in run(site, text, "--network", "other=br0", status=2).stderr
+    found = plan(site, text, "--network", "default=br0,vlan=7")
+    (nic,) = found["spec"]["qemu"]["nics"]
+    assert (nic["bridge"], nic["vlan"], nic["mac"], nic["pci_bus"]) == ("br0", 7, "52:54:00:ec:0c:5f", 1)
+    assert "devices/graphics type='vnc'" in listed(found["losses"])
+
+
+def test_an_instance_of_novas_is_never_put_on_its_integration_bridge_without_a_word(site):
+    text = sample(site, "nova")
+    assert "only Neutron knows" in run(site, text, "--accept-losses", status=4).stdout
+    flags = ("--network", "fa:16:3e:4b:7c:21=br0", "--name", "office")
+    found = plan(site, text, *flags)
+    for what in ("features/vmcoreinfo state='on'", "devices/interface/driver/@rx_queue_size='512'", "cputune"):
+        assert what in listed(found["losses"])
+    run(site, text, *flags, "--accept-losses", "--cpu", "qemu64", "--no-wait")
+    spec = site.cluster.await_state("vm", "office", "RUNNING", "HALTED")["spec"]["qemu"]
+    assert [(each["image"], each["bases"], each["bus"]) for each in spec["disks"]] == [
+        ("office/disk.qcow2", ["@imported/3f9a"], "VIRTIO"),
+        ("office/disk.config", [], "CDROM"),
+    ]
+    assert (spec["smbios"]["product"], spec["cpu_model"]) == ("OpenStack Nova", "qemu64")
+    assert found["spec"]["qemu"]["cpu_model"] == "best"
+
+
+def test_what_baton_has_never_heard_of_is_listed_and_refused_until_it_is_accepted(site):
+    devices = disk(site.folder / "web.qcow2", more="<novel/>") + interface("<driver later='on'/>") + "<gadget kind='x'/>"
+    text = small(site, devices, "<future>\n<deep/></future><name>second</name><vcpu fresh='1'>1</vcpu>stray")
+    assert sorted(listed(plan(site, text)["losses"])) == [
+        " 'stray'",
+        "devices/disk/novel",
+        "devices/gadget kind='x'",
+        "devices/interface/driver later='on'",
+        "future",
+        "name",
+        "vcpu/@fresh='1'",
+    ]
+    done = run(site, text, status=4)
+    assert "line 2: future" in done.stdout and "--accept-losses" in done.stderr
+    assert not contents(site.images) and not site.cluster.listing()
+
+
+@pytest.mark.parametrize(
+    "tags, vlan, trunk",
+    [
+        ("<vlan><tag id='7'/></vlan>", 7, []),
+        ("<vlan trunk='yes'><tag id='7'/></vlan>", 0, [7]),
+        ("<vlan><tag id='7'/><tag id='8'/></vlan>", 0, [7, 8]),
+        ("<vlan trunk='yes'><tag id='7'/><tag id='8' nativeMode='untagged'/></vlan>", 8, [7]),
+    ],
+)
+def test_a_nic_keeps_its_vlans_on_another_bridge(site, tags, vlan, trunk):
+    found = plan(site, small(site, interface(tags)), "--network", "br0=br1")
+    (nic,) = found["spec"]["qemu"]["nics"]
+    assert (nic["bridge"], nic["vlan"], nic["trunk"], found["losses"]) == ("br1", vlan, trunk, [])
+
+
+def test_what_would_cost_the_guest_its_data_or_its_vlan_cannot_be_accepted(site):
+    web = site.folder / "web.qcow2"
+    for devices in (
+        "<disk type='network'><source protocol='rbd' name='pool/web'/><target dev='vda'/></disk>",
+        disk(web, format="vmdk"),
+        disk(web, more="<encryption format='luks'/>"),
+        disk(web, more="<shareable/>"),
+        interface("<vlan><tag id='0'/></vlan>"),
+        interface("<vlan/>"),
+        interface(source="type='direct'><source dev='eth0'/"),
+    ):
+        assert "Cannot be imported" in run(site, small(site, devices), "--accept-losses", status=4).stdout
+    for devices, why in {
+        disk(site.folder / "root.qcow2", more="<backingStore/>"): "names other backing files",
+        disk(site.folder / "data.img"): "should be a qcow2 image",
+        disk(site.folder / "absent.qcow2"): "is not a file on this machine",
+        disk(web) + disk(web, "vdb"): "is in the domain twice",
+    }.items():
+        assert why in run(site, small(site, devices), "--accept-losses", status=4).stderr
+    assert not contents(site.images)
+
+
+def test_disks_are_in_the_order_of_their_targets_and_the_one_that_boots_is_first(site):
+    def images(boot):
+        found = plan(site, small(site, disk(site.folder / "web.qcow2", "vdb", more=boot) + disk(site.folder / "root.qcow2")))
+        return [each["image"] for each in found["spec"]["qemu"]["disks"]], len(found["losses"])
+
+    assert images("") == (["web/root.qcow2", "web/web.qcow2"], 0)
+    assert images("<boot order='1'/>") == (["web/web.qcow2", "web/root.qcow2"], 1)
+
+
+def test_input_that_is_not_a_domain_gets_a_clear_error(site):
+    whole = small(site)
+    for text, why in {
+        "": "no document element",
+        whole[:-20]: "line 3",
+        whole + whole: "one <domain>",
+        "<network><name>default</name></network>": "one <domain>",
+        whole.replace(">128<", ">lots<"): "memory must be a whole number",
+        whole.replace(">128<", f">{1 << 60}<"): "memory must be a whole number",
+        whole.replace("MiB", "pages"): "the unit of <memory>",
+        whole.replace(">web<", ">../web<"): "give one with --name",
+    }.items():
+        assert why in run(site, text, status=2).stderr
+
+
+def test_a_disk_that_is_in_use_is_never_taken(site):
+    root, data = site.folder / "root.qcow2", site.folder / "data.img"
+    text = small(site, disk(root) + disk(data, "vdb", "raw"))
+    # A writer of the disk or of its base; and a reader of the disk, as another domain's overlay makes it.
+    for arguments in ([root], [site.folder / "base.qcow2"], ["-r", root]):
+        with subprocess.Popen(["qemu-io", *arguments], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as user:
+            assert user.stdout.read(1)
+            assert "is in use" in run(site, text, status=4).stderr
+    with open(data, "r+b"):
+        assert "data.img is in use by process" in run(site, text, status=4).stderr
+    assert not contents(site.images) and not site.cluster.listing()
+
+
+def test_an_imported_guest_has_its_data_and_moves_and_its_originals_are_untouched(site):
+    subprocess.run(["qemu-io", "-c", "write -P 0x62 1M 4", site.folder / "base.qcow2"], check=True)
+    subprocess.run(["qemu-io", "-c", "write -P 0x6f 2M 4", site.folder / "root.qcow2"], check=True)
+    before = contents(site.old)
+    for name in ("web", "second"):
+        run(site, small(site, disk(site.folder / "root.qcow2") + interface() * (name == "web"), name=name), "--priority", "3")
+    guest = Guest.existing(site.cluster, "web")
+    assert guest.ask("write 1 11") == "ok" and guest.shown()["policy"]["priority"] == 3
+    site.cluster.run("migrate", "web", *PATIENT)
+    read = "for at in 1024 2048; do dd if=/dev/vda bs=1k skip=$at count=1 2>/dev/null | head -c 4; done; echo"
+    assert shell(guest, f"{read}; cat /sys/class/net/eth0/address").split() == ["bbbboooo", "52:54:00:00:00:01"]
+    assert contents(site.old) == before
+    assert [name for name in contents(site.images) if name.endswith("base.qcow2")] == ["@imported/base.qcow2"]
+
+
+def test_files_that_are_in_the_folder_stay_there_and_are_no_other_vms_to_take(site):
+    shutil.copytree(site.old / "var/lib/nova/instances", site.images, dirs_exist_ok=True)
+    own = site.images / "8d3f6c1e/disk"
+    qemu_img("rebase", "-u", "-F", "raw", "-b", site.images / "_base/3f9a", own)
+    run(site, small(site, disk(own)))
+    guest = Guest.existing(site.cluster, "web")
+    (imported,) = guest.shown()["spec"]["qemu"]["disks"]
+    assert (imported["image"], imported["bases"]) == ("8d3f6c1e/disk.qcow2", ["_base/3f9a"])
+    assert guest.ask("write 1 11") == "ok" and (site.images / imported["image"]).samefile(own)
+    site.cluster.run("vm", "stop", "web", "--force")
+    assert "belongs to VM web" in run(site, small(site, disk(own), name="second"), status=4).stderr
+
+
+def test_no_file_is_replaced_and_a_refusal_leaves_no_copy_behind(site):
+    text = small(site, disk(site.folder / "web.qcow2"))
+    assert "bridge:br9" in run(site, text.replace("</devices>", interface().replace("br0", "br9") + "</devices>"), status=4).stderr
+    assert not contents(site.images)
+    (site.images / "web/web.qcow2").write_text("a deleted VM's data")
+    assert "exists already" in run(site, text, status=4).stderr
+    assert (site.images / "web/web.qcow2").read_text() == "a deleted VM's data"
