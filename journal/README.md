@@ -78,6 +78,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [against-virsh](against-virsh.md): real guests against their targets and `virsh migrate`, and where a blackout goes
 - [comparing-memory-under-kvm](comparing-memory-under-kvm.md): hashing before KVM writes to an arriving guest, and naming the pages that differ
 - [syncing-disks](syncing-disks.md): making QEMU's syncs for it, so that a flush ahead hides no error and freezes no guest; the cache mode after a move
+- [vlans-and-vhost](vlans-and-vhost.md): VLANs, Open vSwitch, queues and vhost for a guest that moves
+- [importing-domains](importing-domains.md): reading libvirt's XML so that nothing is lost unseen, and changing a spec
 - [naming-dirty-pages](naming-dirty-pages.md): a real guest's memory from shared memory, against carrying QEMU's multifd channels
 - [qemu-process](qemu-process.md): real guests: carrying QEMU's stream, undoing a pause, keeping a disk whole, and what is left to do
 - [handover](handover.md): the direct grant, against a commit in etcd

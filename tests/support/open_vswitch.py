@@ -15,7 +15,9 @@ PATH = f"{os.environ['PATH']}:/usr/sbin"
 
 
 def vsctl(words):
-    return subprocess.run(["ovs-vsctl", "--timeout=120", *words.split()], check=True, capture_output=True, text=True).stdout
+    return subprocess.run(
+        ["ovs-vsctl", "--timeout=120", *words.split()], check=True, capture_output=True, text=True
+    ).stdout
 
 
 def add_bridge(name):

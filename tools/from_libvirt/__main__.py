@@ -28,7 +28,9 @@ IDENTITY = {
     "UEFI": f"od -An -c {VARIABLE}; od -An -tu1 /sys/firmware/efi/efivars/SecureBoot-*",
     "processors": "grep 'model name' /proc/cpuinfo",
 }
-LEAVE_MARKS = f"""head -c 1M /dev/urandom >/dev/sda; printf '\\7\\0\\0\\0from libvirt' >/tmp/note; cp /tmp/note {VARIABLE}"""
+LEAVE_MARKS = (
+    f"""head -c 1M /dev/urandom >/dev/sda; printf '\\7\\0\\0\\0from libvirt' >/tmp/note; cp /tmp/note {VARIABLE}"""
+)
 
 
 def baton(*words: object, check: bool = True) -> Done:
@@ -117,7 +119,11 @@ def drain_under_load() -> None:
 def main() -> None:
     shutil.rmtree(WORK, ignore_errors=True)
     (WORK / "images").mkdir(parents=True)
-    for command in ("link set lo up", "link add br0 address 02:00:00:00:00:01 up type bridge", "address add 192.0.2.1/24 dev br0"):
+    for command in (
+        "link set lo up",
+        "link add br0 address 02:00:00:00:00:01 up type bridge",
+        "address add 192.0.2.1/24 dev br0",
+    ):
         run("ip", *command.split())
     before = live_under_libvirt()
     baton("up", "--images", WORK / "images", "--bridge", "br0")

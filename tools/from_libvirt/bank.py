@@ -15,7 +15,9 @@ def connect(address: str) -> "psycopg2.extensions.connection":
 
 def open_accounts(address: str, clients: int) -> None:
     with connect(address) as connection, connection.cursor() as sql:
-        sql.execute("create table accounts (id int primary key, balance bigint); create table ledger (client int, n int)")
+        sql.execute(
+            "create table accounts (id int primary key, balance bigint); create table ledger (client int, n int)"
+        )
         sql.execute("insert into accounts select generate_series(0, %s), 0", (clients * ACCOUNTS_EACH - 1,))
     connection.close()
 
@@ -36,7 +38,9 @@ class Client(threading.Thread):
         began, amount = time.monotonic(), random.randint(1, 100)
         with connection, connection.cursor() as sql:
             for account, change in zip(random.sample(list(self.balances), 2), (-amount, amount)):
-                sql.execute("update accounts set balance = balance + %s where id = %s returning balance", (change, account))
+                sql.execute(
+                    "update accounts set balance = balance + %s where id = %s returning balance", (change, account)
+                )
                 self.balances[account] += change
                 assert sql.fetchall() == [(self.balances[account],)], f"account {account} has the wrong balance"
             sql.execute("insert into ledger values (%s, %s)", (self.number, self.commits))
@@ -58,5 +62,7 @@ class Client(threading.Thread):
             sql.execute("select id, balance from accounts where id / %s = %s", (ACCOUNTS_EACH, self.number))
             assert dict(sql.fetchall()) == self.balances, f"client {self.number}'s balances are wrong"
             sql.execute("select n from ledger where client = %s order by n", (self.number,))
-            assert [n for (n,) in sql.fetchall()] == list(range(self.commits)), f"client {self.number}'s ledger is wrong"
+            assert [n for (n,) in sql.fetchall()] == list(
+                range(self.commits)
+            ), f"client {self.number}'s ledger is wrong"
         connection.close()

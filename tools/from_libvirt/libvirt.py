@@ -12,7 +12,7 @@ MAC = "52:54:00:12:34:56"
 # It names the NIC as Linux does, so the guest has its address only if the NIC keeps its place on the PCI bus.
 SEED = {
     "meta-data": f"instance-id: {NAME}-1\nlocal-hostname: {NAME}\n",
-    "user-data": "#cloud-config\n{}\n",
+    "user-data": "#cloud-config\nlocale: false\n",
     "network-config": f"version: 2\nethernets:\n  enp1s0:\n    addresses: [{ADDRESS}/24]\n",
 }
 QEMU_SETTINGS = """user = "root"
@@ -55,7 +55,11 @@ def install(base: Path, folder: Path) -> None:
     words = f"""--name {NAME} --memory 1024 --vcpus 2 --virt-type qemu --cpu Nehalem --osinfo debian11 --boot uefi
         --controller scsi,model=virtio-scsi --network bridge=br0,mac={MAC},driver.queues=2 --tpm none
         --graphics none --import --noautoconsole""".split()
-    disks = ("root.qcow2,format=qcow2,serial=root-1", "data.img,format=raw,bus=scsi,serial=data-1", "seed.iso,readonly=on")
+    disks = (
+        "root.qcow2,format=qcow2,serial=root-1",
+        "data.img,format=raw,bus=scsi,serial=data-1",
+        "seed.iso,readonly=on",
+    )
     run("virt-install", *words, *(f"--disk={folder}/{disk}" for disk in disks))
 
 

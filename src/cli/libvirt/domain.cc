@@ -70,7 +70,8 @@ std::optional<uint64_t> Reading::take_number(Element from, const std::string& pa
   const bool is_number = text.starts_with("0x") ? absl::SimpleHexAtoi(text, &number) : absl::SimpleAtoi(text, &number);
   if (is_number && number <= most) return number;
   const Part part = xml.part(match);
-  throw Error(Exit::kBadInput, fmt::format("line {}: {} must be a whole number up to {}", part.line, part.what, most));
+  throw Error(Exit::kBadInput,
+              fmt::format("line {}: the value of {} must be a whole number up to {}", part.line, part.what, most));
 }
 
 void Reading::lose(Element from, const std::string& path, const std::string& meaning) {

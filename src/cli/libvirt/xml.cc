@@ -3,6 +3,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
+#include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
 
@@ -36,11 +37,13 @@ std::string path_of(Element element) {
 Xml::Xml(const std::string& name, const std::string& text) {
   const pugi::xml_parse_result result = document_.load_buffer(text.data(), text.size(), kParsing);
   // The library's offsets are those of the text in UTF-8, and the rest of a domain is ASCII.
-  ptrdiff_t offset = 0;
-  for (const char letter : text) {
-    if (letter == '\n') line_ends_.push_back(offset);
+  const char line_end = text.find('\n') == std::string::npos ? '\r' : '\n';
+  for (ptrdiff_t offset = 0; const char letter : text) {
+    if (letter == line_end) line_ends_.push_back(offset);
     if (letter != '\0') ++offset;
   }
+  if (result.encoding == pugi::encoding_utf8 && !google::protobuf::internal::IsStructurallyValidUTF8(text))
+    throw Error(Exit::kBadInput, name + " is not UTF-8; save it as that");
   if (!result) {
     throw Error(Exit::kBadInput, fmt::format("{}, line {}: {}; give a domain's XML, as `virsh dumpxml` prints it", name,
                                              line_at(result.offset), absl::AsciiStrToLower(result.description())));

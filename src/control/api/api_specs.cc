@@ -74,7 +74,8 @@ absl::Status check_host(Parts& parts, const Vm& vm, const v1::VmSpec& spec, Call
     status = take_room(parts, *vm.owner, need, write);
   }
   if (status.ok()) return status;
-  return {status.code(), fmt::format("{}. 'baton migrate {}' moves it while it is stopped", std::string(status.message()), vm.name)};
+  return {status.code(),
+          fmt::format("{}. 'baton migrate {}' moves it while it is stopped", std::string(status.message()), vm.name)};
 }
 
 absl::StatusOr<Calls::Write> plan_spec(Parts& parts, const v1::SetVmSpecRequest& request) {

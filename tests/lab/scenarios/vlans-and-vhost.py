@@ -51,11 +51,16 @@ def add_clients() -> None:
             ip -n vlan{vlan} address add 198.51.100.{200 + vlan}/24 dev eth0; ip -n vlan{vlan} link set eth0 up"""
         on(CLIENTS_HOST, script)
     for vlan in VLANS[1:]:
-        on(CLIENTS_HOST, f"systemd-run -p StandardOutput=append:/run/leaks ip netns exec vlan{vlan} python3 -c '{SNIFF}'")
+        on(
+            CLIENTS_HOST,
+            f"systemd-run -p StandardOutput=append:/run/leaks ip netns exec vlan{vlan} python3 -c '{SNIFF}'",
+        )
 
 
 def use_linux_bridges() -> None:
-    script = "ip link set br0 type bridge vlan_filtering 1; for id in 10 20 30; do bridge vlan add dev eth1 vid $id; done"
+    script = (
+        "ip link set br0 type bridge vlan_filtering 1; for id in 10 20 30; do bridge vlan add dev eth1 vid $id; done"
+    )
     each(lambda host: on(host, script), HOSTS)
     for vlan in VLANS:
         script = f"ip link set in{vlan} master br0; bridge vlan del dev in{vlan} vid 1"

@@ -42,7 +42,9 @@ def test_a_guest_boots_as_changed_and_keeps_its_policy_and_the_rest_of_its_spec(
     cluster.run("vm", "start", "web")
     guest.stat()
     cluster.run("migrate", "web", *PATIENT)
-    seen = shell(guest, "nproc; cat /sys/class/net/eth0/address /sys/block/vda/size; awk '{ print $2; exit }' /proc/meminfo")
+    seen = shell(
+        guest, "nproc; cat /sys/class/net/eth0/address /sys/block/vda/size; awk '{ print $2; exit }' /proc/meminfo"
+    )
     assert seen.split()[:3] == ["2", MAC, "16384"] and int(seen.split()[3]) > 128 << 10
 
 
@@ -50,7 +52,9 @@ def test_a_change_is_refused_and_leaves_the_spec_as_it_was(cluster):
     def refusal(*flags, status, vm="web"):
         return cluster.run("vm", "set", vm, *flags, status=status).stderr
 
-    cluster.run("vm", "create", "other", "--on", "host-1", "--kernel", "kernel", "--memory", "64MiB", "--nic", f"br0,mac={MAC}")
+    cluster.run(
+        "vm", "create", "other", "--on", "host-1", "--kernel", "kernel", "--memory", "64MiB", "--nic", f"br0,mac={MAC}"
+    )
     cluster.run("vm", "create", "simulated", *SMALL)
     guest = stopped(cluster, "web")
     before = guest.shown()["spec"]

@@ -31,13 +31,20 @@ def site(tmp_path):
     fill_with_images(old)
     for name in ("web.qcow2", "base.qcow2"):
         qemu_img("create", "-f", "qcow2", folder / name, "8M")
-    for path in (folder / "data.img", folder / "seed.iso", old / INSTANCE / "disk.config", old / INSTANCE / "../_base/3f9a"):
+    for path in (
+        folder / "data.img",
+        folder / "seed.iso",
+        old / INSTANCE / "disk.config",
+        old / INSTANCE / "../_base/3f9a",
+    ):
         qemu_img("create", "-f", "raw", path, "8M")
     for name in ("OVMF_CODE_4M.ms.fd", "OVMF_VARS_4M.ms.fd"):
         (old / "usr/share/OVMF" / name).write_text(name)
     overlay(folder / "root.qcow2", folder / "base.qcow2", "qcow2")
     overlay(old / INSTANCE / "disk", (old / INSTANCE / "../_base/3f9a").resolve())
-    with own_network("br0", "192.0.2.1/24"), Cluster("--images", images, "--bridge", "br0", "--hosts", 2) as cluster:
+    with own_network("br0", "192.0.2.1/24"), Cluster(
+        "--images", images, "--bridge", "br0,br1", "--hosts", 2
+    ) as cluster:
         yield types.SimpleNamespace(cluster=cluster, old=old, images=images, folder=folder)
 
 
@@ -87,7 +94,9 @@ def test_a_domain_as_dumpxml_writes_it(site):
     assert (spec["cpu_model"], spec["cpu_flags"]) == ("Nehalem", ["+hypervisor"])
     firmware = {"firmware": "@imported/OVMF_CODE_4M.ms.fd", "variables": "db/OVMF_VARS_4M.ms.fd", "secure": True}
     assert spec["uefi"] == firmware
-    assert [(each["image"], each["bases"], each["bus"], each["serial"], each["read_only"]) for each in spec["disks"]] == [
+    assert [
+        (each["image"], each["bases"], each["bus"], each["serial"], each["read_only"]) for each in spec["disks"]
+    ] == [
         ("db/root.qcow2", ["@imported/base.qcow2"], "VIRTIO", "root-1", False),
         ("db/seed.iso", [], "VIRTIO", "", True),
         ("db/data.img", [], "SCSI", "data-1", False),
@@ -131,7 +140,9 @@ def test_an_instance_of_novas_is_never_put_on_its_integration_bridge_without_a_w
 
 
 def test_what_baton_has_never_heard_of_is_listed_and_refused_until_it_is_accepted(site):
-    devices = disk(site.folder / "web.qcow2", more="<novel/>") + interface("<driver later='on'/>") + "<gadget kind='x'/>"
+    devices = (
+        disk(site.folder / "web.qcow2", more="<novel/>") + interface("<driver later='on'/>") + "<gadget kind='x'/>"
+    )
     text = small(site, devices, "<future>\n<deep/></future><name>second</name><vcpu fresh='1'>1</vcpu>stray")
     assert sorted(listed(plan(site, text)["losses"])) == [
         " 'stray'",
@@ -186,7 +197,9 @@ def test_what_would_cost_the_guest_its_data_or_its_vlan_cannot_be_accepted(site)
 
 def test_disks_are_in_the_order_of_their_targets_and_the_one_that_boots_is_first(site):
     def images(boot):
-        found = plan(site, small(site, disk(site.folder / "web.qcow2", "vdb", more=boot) + disk(site.folder / "root.qcow2")))
+        found = plan(
+            site, small(site, disk(site.folder / "web.qcow2", "vdb", more=boot) + disk(site.folder / "root.qcow2"))
+        )
         return [each["image"] for each in found["spec"]["qemu"]["disks"]], len(found["losses"])
 
     assert images("") == (["web/root.qcow2", "web/web.qcow2"], 0)
@@ -200,12 +213,20 @@ def test_input_that_is_not_a_domain_gets_a_clear_error(site):
         whole[:-20]: "line 3",
         whole + whole: "one <domain>",
         "<network><name>default</name></network>": "one <domain>",
-        whole.replace(">128<", ">lots<"): "memory must be a whole number",
-        whole.replace(">128<", f">{1 << 60}<"): "memory must be a whole number",
+        whole.replace(">128<", ">lots<"): "line 1: the value of memory",
+        whole.replace(">128<", f">{1 << 60}<"): "line 1: the value of memory",
         whole.replace("MiB", "pages"): "the unit of <memory>",
         whole.replace(">web<", ">../web<"): "give one with --name",
     }.items():
         assert why in run(site, text, status=2).stderr
+    (site.old / "latin.xml").write_bytes(small(site, more="<title>büro</title>").encode("latin-1"))
+    assert "is not UTF-8" in site.cluster.run("vm", "import", site.old / "latin.xml", status=2).stderr
+
+
+def test_a_domain_is_read_alike_as_windows_saves_it(site):
+    text = sample(site, "dumpxml")
+    (site.old / "wide.xml").write_bytes(text.replace("\n", "\r\n").encode("utf-16"))
+    assert site.cluster.json("vm", "import", site.old / "wide.xml", "--dry-run", "--accept-losses") == plan(site, text)
 
 
 def test_a_disk_that_is_in_use_is_never_taken(site):
@@ -226,7 +247,12 @@ def test_an_imported_guest_has_its_data_and_moves_and_its_originals_are_untouche
     subprocess.run(["qemu-io", "-c", "write -P 0x6f 2M 4", site.folder / "root.qcow2"], check=True)
     before = contents(site.old)
     for name in ("web", "second"):
-        run(site, small(site, disk(site.folder / "root.qcow2") + interface() * (name == "web"), name=name), "--priority", "3")
+        run(
+            site,
+            small(site, disk(site.folder / "root.qcow2") + interface() * (name == "web"), name=name),
+            "--priority",
+            "3",
+        )
     guest = Guest.existing(site.cluster, "web")
     assert guest.ask("write 1 11") == "ok" and guest.shown()["policy"]["priority"] == 3
     site.cluster.run("migrate", "web", *PATIENT)
@@ -251,7 +277,9 @@ def test_files_that_are_in_the_folder_stay_there_and_are_no_other_vms_to_take(si
 
 def test_no_file_is_replaced_and_a_refusal_leaves_no_copy_behind(site):
     text = small(site, disk(site.folder / "web.qcow2"))
-    assert "bridge:br9" in run(site, text.replace("</devices>", interface().replace("br0", "br9") + "</devices>"), status=4).stderr
+    elsewhere = small(site, disk(site.folder / "web.qcow2") + interface())
+    assert "no host offers [bridge:br9]" in run(site, elsewhere, "--network", "br0=br9", "--dry-run", status=4).stderr
+    assert "VLAN filtering" in run(site, elsewhere, "--network", "br0=br0,vlan=7", status=4).stderr
     assert not contents(site.images)
     (site.images / "web/web.qcow2").write_text("a deleted VM's data")
     assert "exists already" in run(site, text, status=4).stderr

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from support.bridges import client_on, shell
-from support.cluster import PATIENCE_S, Cluster, eventually
+from support.cluster import PATIENCE_S, SMALL, Cluster, eventually
 from support.open_vswitch import add_bridge, open_vswitch, vsctl
 from support.real_guests import PATIENT, Guest, fill_with_images, own_network
 from support.releases import LAST_RELEASE, needs_release, programs_of
@@ -150,6 +150,7 @@ def test_the_last_release_never_gets_a_guest_whose_vlan_it_would_overlook(tmp_pa
         add_bridge("ovs0")
         with command_line_of(programs_of(LAST_RELEASE)):
             cluster = stack.enter_context(Cluster(*flags))
+            cluster.run("vm", "create", "other", "--on", "host-0", *SMALL)
         refusal_of(cluster, "ovs0,vlan=10", status=2)
         upgrade_control_plane(cluster)
         assert "nic:vlans" in refusal_of(cluster, "ovs0,vlan=10", status=4)

@@ -3,9 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <fstream>
-#include <iostream>
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "cli/commands/commands.h"
 #include "cli/commands/policy_flags.h"
@@ -101,9 +99,17 @@ View view_of(const Domain& domain, const std::vector<Files::Step>& steps) {
 }
 
 // The controller would refuse these too, but only once the files had been copied.
-void check_request(Context& context, const v1::CreateVmRequest& request) {
+void check_request(Context& context, const v1::CreateVmRequest& request, const std::vector<v1::Host>& hosts) {
   if (const std::string problem = qemu::problem_with(request.spec()); !problem.empty())
     throw Error(Exit::kBadInput, problem);
+  std::set<std::string> lacking = qemu::features_needed_by(request.spec());
+  for (const v1::Host& host : hosts) {
+    for (const std::string& feature : host.spec().features()) lacking.erase(feature);
+  }
+  if (!lacking.empty()) {
+    throw Error(Exit::kRefused, fmt::format("no host offers [{}]; see 'baton host show', and give --cpu or --network",
+                                            fmt::join(lacking, ", ")));
+  }
   try {
     context.client().get(&Stub::GetVm, request.name());
   } catch (const Error& error) {
@@ -114,10 +120,9 @@ void check_request(Context& context, const v1::CreateVmRequest& request) {
               fmt::format("there is already a VM named {}; choose another with --name", request.name()));
 }
 
-Domain domain_of(Context& context, const CLI::App& command, const ImportArguments& arguments) {
-  libvirt::Xml xml(arguments.file, text_of(arguments.file));
+Domain domain_of(libvirt::Xml& xml, const CLI::App& command, const ImportArguments& arguments,
+                 const std::vector<v1::Host>& hosts) {
   libvirt::Choices choices = arguments.choices;
-  const std::vector<v1::Host> hosts = hosts_of_real_guests(context);
   choices.hosts_have_vhost = !hosts.empty() && std::ranges::all_of(hosts, [](const v1::Host& host) {
     return std::ranges::count(host.spec().features(), qemu::kNicVhost) > 0;
   });
@@ -145,7 +150,9 @@ void create(Context& context, const v1::CreateVmRequest& request, Files& files) 
 }
 
 void import(Context& context, const CLI::App& command, const ImportArguments& arguments) {
-  Domain domain = domain_of(context, command, arguments);
+  libvirt::Xml xml(arguments.file, text_of(arguments.file));
+  const std::vector<v1::Host> hosts = hosts_of_real_guests(context);
+  Domain domain = domain_of(xml, command, arguments, hosts);
   if (!domain.obstacles.empty()) {
     context.print(view_of(domain, {}));
     throw Error(Exit::kRefused, fmt::format("{} cannot be imported as it is", domain.name));
@@ -154,7 +161,7 @@ void import(Context& context, const CLI::App& command, const ImportArguments& ar
   v1::CreateVmRequest request = arguments.request;
   request.set_name(domain.name);
   *request.mutable_spec() = domain.spec;
-  check_request(context, request);
+  check_request(context, request, hosts);
   const bool is_accepted = domain.losses.empty() || arguments.accepts_losses;
   const View plan = view_of(domain, files.steps());
   arguments.dry_run || !is_accepted ? context.print(plan) : context.say(plan.text);
