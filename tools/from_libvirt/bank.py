@@ -4,7 +4,7 @@ import random
 import threading
 import time
 
-import psycopg2  # type: ignore[import-untyped, unused-ignore]
+import psycopg2
 
 ACCOUNTS_EACH = 1000
 
