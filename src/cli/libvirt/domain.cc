@@ -28,8 +28,8 @@ constexpr const char* kNoLoss[] = {
     "devices/video[model/@type='none']",
     "devices/watchdog[@model='itco' and @action='reset']",
     "devices/panic[@model='isa']",
-    "devices/*[self::serial or self::console][@type='pty' or @type='file' or @type='unix']"
-    "[not(target/@port != 0) and not(target/@type[. != 'isa-serial' and . != 'serial'])]",
+    "devices/serial[@type='pty' or @type='file'][not(target/@port != 0 or target/@type != 'isa-serial')]",
+    "devices/console[@type='pty' or @type='file'][not(target/@port != 0 or target/@type != 'serial')]",
     "devices/controller[@type='scsi' and @model='virtio-scsi']/@*",
     "devices/memballoon[@model='virtio' or @model='none']/@*[name()='model' or name()='freePageReporting']",
     "devices/rng[@model='virtio']/@model | devices/rng[@model='virtio']/backend[@model='random']",

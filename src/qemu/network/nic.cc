@@ -44,6 +44,7 @@ constexpr int kMostRecordedBytes = 4 << 20;
 // As many as a tap's queue holds.
 constexpr int kMostFramesAtOnce = 1000;
 constexpr Duration kLookEvery = 1s;
+constexpr Duration kLookForHeaderSizeEvery = 1ms;
 
 // A bridge with no address of its own takes the lowest of its ports', and its guests would go on sending to the old one
 // if that changed. So the taps of one bridge all have the same. Another machine's differ, for the sake of repeats.
@@ -56,6 +57,12 @@ Mac address_of_taps_on(const std::string& bridge) {
   Mac address{kHighestOctet};
   std::memcpy(&address[1], &bits, address.size() - 1);
   return address;
+}
+
+int header_size_of(int tap) {
+  int size = 0;
+  ::ioctl(tap, TUNGETVNETHDRSZ, &size);
+  return size;
 }
 
 bool is_at(const Mac& address, const std::string& frame, size_t offset) {
@@ -174,7 +181,7 @@ void Nic::add_levels_to(Levels& levels) const {
 }
 
 void Nic::prepare_to_announce() {
-  ::ioctl(tap(), TUNGETVNETHDRSZ, &header_size_);
+  header_size_ = header_size_of(tap());
 }
 
 void Nic::announce() const {
@@ -203,7 +210,9 @@ void Nic::send(std::string frame) const {
 
 void Nic::open_recorder() {
   if (recorder_) return;
-  prepare_to_announce();
+  // The header's size follows from the guest's driver. To ask waits for the kernel's lock on all network devices.
+  if (!next_header_size_.valid() || next_header_size_.wait_for(0s) == std::future_status::ready)
+    next_header_size_ = std::async(std::launch::async, header_size_of, tap());
   Descriptor socket{::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
   const int on = 1;
   const sockaddr_ll tap{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = tap_->index};
@@ -231,10 +240,12 @@ void Nic::start_recording() {
 
 void Nic::watch(hypervisor::Poller& poller) const {
   if (recorder_) poller.watch(recorder_.get());
+  if (runs_elsewhere_ && !frames_.empty()) poller.wake_by(Time::clock::now() + kLookForHeaderSizeEvery);
 }
 
 void Nic::on_wake(const hypervisor::Poller& poller) {
   if (recorder_ && poller.ready(recorder_.get())) take_frames();
+  if (runs_elsewhere_ && !frames_.empty()) send_frames_again();
 }
 
 void Nic::take_frames() {
@@ -250,7 +261,11 @@ void Nic::take_frames() {
     recorded_bytes_ += frame.size();
     frames_.push_back(std::move(frame));
   }
-  if (!runs_elsewhere_) return;
+}
+
+void Nic::send_frames_again() {
+  if (next_header_size_.valid() && next_header_size_.wait_for(0s) != std::future_status::ready) return;
+  if (next_header_size_.valid()) header_size_ = next_header_size_.get();
   // Under its sender's address, a frame would teach the switches that the sender is on this host.
   Mac from = tap_address_;
   from.front() = kOctetOfRepeats;

@@ -6,6 +6,7 @@
 // sends them through the tap, as the guest would, so they stay in the guest's VLANs.
 #pragma once
 
+#include <future>
 #include <memory>
 #include <string>
 #include <vector>
@@ -58,6 +59,7 @@ class Nic {
   void control(unsigned long call, ifreq& request) const;
   void follow_mtu();
   void take_frames();
+  void send_frames_again();
   void send(std::string frame) const;
 
   const v1::QemuNic settings_;
@@ -69,6 +71,7 @@ class Nic {
   std::vector<Descriptor> vhost_;
   uint32_t tap_mtu_ = 0;
   int header_size_ = 0;
+  std::future<int> next_header_size_;
   Time look_at_{};
   std::string trouble_;
 

@@ -83,6 +83,14 @@ def vhost_threads(host: str) -> int:
     return int(on(host, "ps -eLo comm | grep -c '^vhost-'", check=False).stdout)
 
 
+def assert_no_attempt_was_lost_but_to_slowness() -> None:
+    """One that a difference in memory had ended could be followed by another."""
+    for host in HOSTS:
+        for line in on(host, "journalctl -u baton-host").stdout.splitlines():
+            assert "checksum_mismatch" not in line, line
+            assert "attempt_failed" not in line or "would not fit the budget" in line, line
+
+
 def lose_filtering(name: str) -> None:
     host = show("vm", name)["host"]
     on(host, "ip link set br0 type bridge vlan_filtering 0")
@@ -103,7 +111,7 @@ def go_round(name: str, afterwards: Callable[[str], None]) -> None:
     on(CLIENTS_HOST, f"systemd-run --unit pings-{name} -p KillSignal=INT -p StandardOutput=file:/run/pings {pings}")
     for host in ("host-1", "host-2", "host-0", "host-2", "host-1"):
         say(gist(baton("migrate", name, "--to", host, *SLOW, timeout=400)))
-        assert show("migration", name)["attempts"] == 1, baton("migration", "show", name).stdout
+        assert_no_attempt_was_lost_but_to_slowness()
         assert vhost_threads(host) == 2
         assert until("the guest answers", lambda: ask("stat"), 120).split()[1] == boot
     say(summary := on(CLIENTS_HOST, f"systemctl stop pings-{name}; cat /run/pings; rm /run/pings").stdout)

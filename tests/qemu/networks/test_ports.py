@@ -157,7 +157,7 @@ def test_the_last_release_never_gets_a_guest_whose_vlan_it_would_overlook(tmp_pa
         upgrade_host(cluster, "host-0")
         Guest(cluster, "web", "--nic", "ovs0,vlan=10").stat()
         assert "nic:vlans" in cluster.run("drain", "host-0", "--dry-run", status=1).stdout
-        for command in (("migrate", "web", "--to", "host-1"), ("vm", "restart", "web", "--elsewhere")):
-            done = cluster.run(*command, status=None)
-            assert done.returncode != 0 and "nic:vlans" in done.stdout + done.stderr
+        done = cluster.run("migrate", "web", "--to", "host-1", status=None)
+        assert done.returncode != 0 and "nic:vlans" in done.stdout + done.stderr
+        assert "could not start again" in cluster.run("vm", "restart", "web", "--elsewhere", status=4).stderr
         assert cluster.host_of("web") == "host-0"

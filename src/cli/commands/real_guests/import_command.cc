@@ -120,8 +120,8 @@ void check_request(Context& context, const v1::CreateVmRequest& request, const s
               fmt::format("there is already a VM named {}; choose another with --name", request.name()));
 }
 
-Domain domain_of(libvirt::Xml& xml, const CLI::App& command, const ImportArguments& arguments,
-                 const std::vector<v1::Host>& hosts) {
+Domain domain_of(const CLI::App& command, const ImportArguments& arguments, const std::vector<v1::Host>& hosts) {
+  libvirt::Xml xml(arguments.file, text_of(arguments.file));
   libvirt::Choices choices = arguments.choices;
   choices.hosts_have_vhost = !hosts.empty() && std::ranges::all_of(hosts, [](const v1::Host& host) {
     return std::ranges::count(host.spec().features(), qemu::kNicVhost) > 0;
@@ -150,9 +150,8 @@ void create(Context& context, const v1::CreateVmRequest& request, Files& files) 
 }
 
 void import(Context& context, const CLI::App& command, const ImportArguments& arguments) {
-  libvirt::Xml xml(arguments.file, text_of(arguments.file));
   const std::vector<v1::Host> hosts = hosts_of_real_guests(context);
-  Domain domain = domain_of(xml, command, arguments, hosts);
+  Domain domain = domain_of(command, arguments, hosts);
   if (!domain.obstacles.empty()) {
     context.print(view_of(domain, {}));
     throw Error(Exit::kRefused, fmt::format("{} cannot be imported as it is", domain.name));
