@@ -86,7 +86,7 @@ absl::StatusOr<Calls::Write> plan_spec(Parts& parts, const v1::SetVmSpecRequest&
   absl::Status status = seen.status();
   status.Update(check_stopped(vm->record, context));
   // One of 0.3.0 counts on a VM's spec never changing.
-  status.Update(check_controllers(parts, "a change of spec"));
+  status.Update(require_of_controllers(parts, &cluster::MemberRecord::has_last_resorts, "a change of spec"));
   if (!status.ok()) return status;
 
   cluster::VmRecord record = vm->record;

@@ -7,9 +7,11 @@
 
 namespace baton::control {
 
+// Refused if a live controller lacks the ability to heed `what`.
+absl::Status require_of_controllers(const Parts& parts, bool (cluster::MemberRecord::*ability)() const,
+                                    std::string_view what);
+
 absl::Status validate(const v1::VmPolicy& policy);
-// Refused while a controller of 0.3.0 is live.
-absl::Status check_controllers(const Parts& parts, std::string_view what);
 // Gives the record that policy. Refused if it would join a group that is full, or a controller would ignore it.
 absl::Status set_policy(cluster::VmRecord& record, const v1::VmPolicy& policy, const Parts& parts);
 

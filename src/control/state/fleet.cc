@@ -233,8 +233,16 @@ Rate Fleet::rack_cap(const std::string& rack) const {
   return rate_of(bandwidth_in(uplinks_, rack).cap_bytes_per_s());
 }
 
-Rate Fleet::drain_cap(const Drain& drain) {
-  return rate_of(drain.stored().limits().cap_bytes_per_s());
+Rate Fleet::drain_cap(const Drain& drain) const {
+  const Rate own = rate_of(drain.stored().limits().cap_bytes_per_s());
+  if (drain.hosts.size() != 1) return own;
+  for (const auto& [name, rollout] : rollouts_) {
+    const Rate whole = rate_of(rollout.stored().limits().cap_bytes_per_s());
+    if (!whole.known() || rollout.step(*drain.hosts.begin()).record.drain() != drain.name) continue;
+    const size_t emptying = std::max<size_t>(rollout.hosts_in[v1::RolloutHost::EMPTYING].size(), 1);
+    return lower(own, {whole.bytes_per_s / static_cast<double>(emptying)});
+  }
+  return own;
 }
 
 void Fleet::apply(const std::string& key, const std::string* value, Revision revision) {
@@ -577,7 +585,7 @@ void Fleet::apply_rollout_step(const std::string& path, const std::string* value
   Rollout& rollout = rollouts_[name];
   if (revision <= rollout.step(host.name).revision) return;
   rollout_records_ -= rollout.steps.size();
-  rollout.set_step(host.name, value, revision);
+  rollout.set_step(host.name, value, revision, local_now());
   rollout_records_ += rollout.steps.size();
   if (rollout.revision == 0 && rollout.steps.empty()) rollouts_.erase(name);
   const bool maintenance_changed = match_rollouts(host);

@@ -3,12 +3,13 @@
 
 #include <fmt/core.h>
 
-#include "qemu/hardware/disk_devices.h"
 #include "qemu/hardware/pci.h"
+#include "qemu/machine/disk_devices.h"
 #include "qemu/machine/halt_watch.h"
 #include "qemu/settings/identity.h"
 #include "qemu/settings/settings.h"
 #include "qemu/settings/vfio.h"
+#include "qemu/shim/flash.h"
 
 namespace baton::qemu {
 namespace {
@@ -59,6 +60,8 @@ void add_images(CommandLine& command, const v1::QemuSettings& settings, std::spa
     if (image.use == ImageFile::Use::kKernel) command.add("-kernel", path);
     if (image.use == ImageFile::Use::kInitrd) command.add("-initrd", path);
     if (image.use == ImageFile::Use::kFirmware) add_uefi(command, settings.uefi(), path);
+    if (image.use == ImageFile::Use::kUefiVariables)
+      command.environment[kFlashVariable] = std::to_string(image.descriptor.get());
   }
   if (!settings.kernel().empty()) command.add("-append", settings.command_line());
 }

@@ -4,10 +4,10 @@
 #include "baton/v1/spec.pb.h"
 #include "hypervisor/ipc/poller.h"
 #include "hypervisor/ipc/vm_arguments.h"
+#include "qemu/console/console.h"
 #include "qemu/disk/flusher.h"
 #include "qemu/disk/sync_relay.h"
 #include "qemu/hardware/clock_setter.h"
-#include "qemu/machine/console.h"
 #include "qemu/machine/disks.h"
 #include "qemu/machine/halt_watch.h"
 #include "qemu/machine/heard_errors.h"
@@ -46,9 +46,9 @@ class Machine {
   ShimLink& shim() { return shim_; }
   const Images& images() const { return images_; }
   const Disks& disks() const { return disks_; }
-  void look_at_scsi_caches() { disks_.look_at_scsi_caches(monitor_); }
   const SyncRelay& syncs() const { return syncs_; }
   Flusher& flusher() { return flusher_; }
+  Console& console() { return console_; }
   HaltWatch& halts() { return halts_; }
   Monitor& monitor() { return monitor_; }
   Throttle& throttle() { return throttle_; }
