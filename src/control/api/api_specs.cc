@@ -2,9 +2,9 @@
 #include <fmt/ranges.h>
 
 #include "control/api/mac_addresses.h"
-#include "control/api/new_guests.h"
 #include "control/api/policies.h"
 #include "control/api/selection.h"
+#include "control/guests/new_guests.h"
 #include "control/parts.h"
 #include "control/placement/booking.h"
 #include "control/requests/checks.h"
