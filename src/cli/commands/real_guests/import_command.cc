@@ -161,6 +161,7 @@ void import(Context& context, const CLI::App& command, const ImportArguments& ar
   request.set_name(domain.name);
   *request.mutable_spec() = domain.spec;
   check_request(context, request, hosts);
+  require_unused_in_other_cells(context, {request});
   const bool is_accepted = domain.losses.empty() || arguments.accepts_losses;
   const View plan = view_of(domain, files.steps());
   arguments.dry_run || !is_accepted ? context.print(plan) : context.say(plan.text);
