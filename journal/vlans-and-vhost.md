@@ -18,15 +18,22 @@ A NIC was one queue on a plain Linux bridge, and hardly any fleet's guests are. 
 - **`ovs-vsctl`, and not the database's protocol.** It waits until the switch has applied the change, and it is what libvirt runs. Whether the switch still has a port shows in the tap's promiscuity, with
   either datapath, so the look each second runs no program.
 - **No `iface-id`.** Both hosts have a port during a copy, and OVN would bind the two in turn unless it were told of the migration.
-- **vhost has `queue_reset=off`.** QEMU offers that feature only if the host's vhost has it, and Debian 12's does not. This is from knowledge of both; no guest with vhost has moved between two kernels.
+- **vhost has `queue_reset=off`.** QEMU offers that feature only if the host's vhost has it, and Debian 12's does not. With it off, a guest moved between Linux 6.12 and 6.1; with it on, that was not tried.
 
 vhost is off by default, since a guest that has it needs hosts with `/dev/vhost-net`. What it gains was not measured: the only KVM here is emulated.
 
 ## Do vhost's writes arrive?
 
 vhost writes guest memory from the kernel, behind QEMU, and [QEMU only names the dirty pages](naming-dirty-pages.md). vhost keeps a log, which QEMU merges into the bitmap from which it names them.
-`tests/lab/scenarios/vlans-and-vhost.py` checks that under KVM on Linux 6.1: the guest takes 50 pings of 8,000 bytes a second on two queues, and all of its memory is compared in each pause.
+`tests/lab/scenarios/vlans-and-vhost.py` checks that under KVM: the guest takes 50 pings of 8,000 bytes a second on two queues, and all of its memory is compared in each pause.
 
-RESULT
+| Hosts | Bridge | Moves, each with equal memory | Pings lost |
+| --- | --- | --- | --- |
+| Linux 6.1 | Linux's | 5, and 4 in a first run | 41 of 5,536, though the pauses took 14 s and so held up about 700 |
+| Linux 6.1 | Open vSwitch, in the kernel | 5 | 259 of 6,842 |
+| Linux 6.12 and 6.1 | Linux's | 4, in both directions | The run was spoiled |
+
+No frame of the guest's showed in another VLAN, in the two that were checked to the end. In the spoiled run the guest booted again by itself, around its fourth move, with nothing on its console.
+[The lab's guests do that](../docs/lab.md#spoiled-runs) without vhost too, so this neither blames vhost nor clears it. It was one reset in 18 moves.
 
 The first version of that scenario failed a move that took two attempts. The first attempt's pause had overrun its 10 s, in a lab that had four shared cores. It now looks at why each attempt ended.

@@ -8,9 +8,9 @@ from collections.abc import Callable
 
 from lab.cluster import baton
 from lab.commands import each, until
-from lab.guests import SLOW, address, kernel_words, restart_agent, show
+from lab.guests import SLOW, address, events_about, kernel_words, restart_agent, show
 from lab.machines import HOSTS, on
-from lab.scenario import check, gist, say
+from lab.scenario import Spoiled, check, gist, say, tally
 
 NUMBER = 31
 MAC = "02:00:00:00:00:31"
@@ -113,7 +113,11 @@ def go_round(name: str, afterwards: Callable[[str], None]) -> None:
         say(gist(baton("migrate", name, "--to", host, *SLOW, timeout=400)))
         assert_no_attempt_was_lost_but_to_slowness()
         assert vhost_threads(host) == 2
-        assert until("the guest answers", lambda: ask("stat"), 120).split()[1] == boot
+        assert not any("vm_restarted" in line for line in events_about(name))
+        has_reset = until("the guest answers", lambda: ask("stat"), 120).split()[1] != boot
+        tally("Baton", 1, has_reset)
+        if has_reset:
+            raise Spoiled(f"{name} has reset by itself")
     say(summary := on(CLIENTS_HOST, f"systemctl stop pings-{name}; cat /run/pings; rm /run/pings").stdout)
     assert "corrupted" not in summary and ask("audit") == "ok 0 0 0"
 
