@@ -39,7 +39,7 @@ Two things that virtio-blk gets right were found by reading QEMU and Linux:
 
 - `MODE SELECT` turns the cache off, and that is not in the stream. Nothing on the destination's monitor can set it. Write-through for all SCSI disks would be safe, at two to four times the cost of a small write.
   Instead the source asks, at the start of an attempt and again in the pause, and refuses to leave.
-- QEMU reports `EIO` as `ABORTED COMMAND`, which Linux repeats up to five times. If the first failure counted as heard, a later try would succeed, and `fsync` with it. Counting to six would fit only Linux, with one queue.
+- QEMU reports `EIO` as `ABORTED COMMAND`, which Linux repeats up to five times. If the first failure counted as heard, a later try would succeed, and `fsync` with it: with the rule of virtio disks, the small guest's first `fsync` after a lost write did succeed. Counting to six would fit only Linux, with one queue.
   So a SCSI disk's error is never taken as heard.
 
 ## The clock
@@ -54,6 +54,12 @@ libvirt's baseline is a model and every common flag. Here it is only a model, fr
 ## Hosts of 0.3.0
 
 A controller of 0.3.0 drops unknown fields from a request, and its agents ignore them. Both refuse a machine type with a plus in it. That was the mark of VFIO guests, and is now one mark for all, which the command line adds too.
+
+## A stock Debian
+
+Debian 12 with cloud-init, PostgreSQL and `qemu-guest-agent`, emulated, on an overlay: once on a virtio disk, and once on SCSI with Secure Boot. Each was moved 8 times as it booted and 10 times under `pgbench`,
+was paused for 5 s, lost its power, and booted on the other host. No connection broke, all 2,400 confirmed rows were there, and so were its UUID, the names of its disks and NIC, and a boot entry that it had added.
+The base was unchanged. Pauses took 19 to 80 ms on a busy machine, and its clock was within 0.2 s after the long one. A move during the firmware's own writes took up to 10 attempts.
 
 ## Left out
 
