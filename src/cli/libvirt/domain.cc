@@ -34,8 +34,8 @@ constexpr const char* kNoLoss[] = {
     "devices/memballoon[@model='virtio' or @model='none']/@*[name()='model' or name()='freePageReporting']",
     "devices/rng[@model='virtio']/@model | devices/rng[@model='virtio']/backend[@model='random']",
     "devices/*[self::disk or self::interface]/alias | devices/disk/address[@type='drive']",
-    "devices/*[self::controller[@model='virtio-scsi'] or self::memballoon or self::rng]/*[self::alias or "
-    "self::address]",
+    "devices/*[self::controller[@model='virtio-scsi'] or self::memballoon or self::rng]/alias",
+    "devices/*[self::controller[@model='virtio-scsi'] or self::memballoon or self::rng]/address",
 };
 
 // What it means to lose the commoner things.
