@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "qemu/settings/images.h"
 #include "qemu/settings/settings.h"
+#include "qemu/settings/vfio.h"
 
 namespace baton::qemu {
 
@@ -18,7 +19,9 @@ inline int disk_controllers_of(const v1::QemuSettings& settings) {
 inline Duration time_to_load(const v1::QemuSettings& settings, bool emulated) {
   constexpr int kBuiltInDevices = 2;
   const Duration for_each_device = 3ms + vcpus_of(settings) * (emulated ? 1200us : 430us);
-  const int others = static_cast<int>(root_ports_of(settings)) + (settings.guest_agent() ? 1 : 0);
+  // A VFIO device comes with a port of its own.
+  const int others =
+      static_cast<int>(root_ports_of(settings) + 2 * count_vfio_devices(settings)) + (settings.guest_agent() ? 1 : 0);
   return (kBuiltInDevices + disk_controllers_of(settings) + settings.nics_size() + others) * for_each_device;
 }
 

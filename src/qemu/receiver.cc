@@ -119,6 +119,7 @@ std::optional<PagesDigests> Receiver::pages_digests() const {
 bool Receiver::release_devices() {
   if (has_released_devices_) return true;
   if (stream_.offset() < landed_ || !pages_->hash_some()) return false;
+  if (may_load_devices_ && !may_load_devices_()) return false;
   // A comparison goes on, to name the pages.
   if (machine_.memory_to_compare() < 0) require_same_pages(pages_digests().value());
   pages_->on_all_landed();
