@@ -66,6 +66,7 @@ def vms_and_moves(cluster, step):
     # Only a real guest can be stopped. tests/qemu repeats those that succeed.
     step.on_vm("StopVm", "one", expect="FAILED_PRECONDITION")
     step.on_vm("StartVm", "one", expect="FAILED_PRECONDITION")
+    step.on_vm("SetVmSpec", "one", fields=["vcpus"], expect="FAILED_PRECONDITION")
     step.on_vm("OpenConsole", "one", expect="FAILED_PRECONDITION")
     step.on_vm("RestartVm", "one")
 

@@ -2,6 +2,7 @@
 #include "qemu/network/nic.h"
 
 #include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
 #include <sched.h>
@@ -12,13 +13,23 @@
 namespace baton::qemu {
 namespace {
 
+using ::testing::Contains;
 using ::testing::ElementsAre;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::ThrowsMessage;
 
 constexpr Mac kGuest{2, 0, 0, 0, 0, 2};
 constexpr size_t kVirtioHeader = 10;
 // Two addresses, and a type that is set aside for experiments.
 const std::string kToGuest("\2\0\0\0\0\2\2\0\0\0\0\1\x88\xb5", 14);
+
+v1::QemuNic nic_with(const std::string& settings) {
+  v1::QemuNic nic;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString("bridge: 'br0' " + settings, &nic));
+  return nic;
+}
 
 void send_to_guest(const std::string& text) {
   const Descriptor socket{::socket(AF_PACKET, SOCK_RAW, 0)};
@@ -29,9 +40,9 @@ void send_to_guest(const std::string& text) {
       0);
 }
 
-// Of the test's own frames, up to the one that says "end".
-std::vector<std::string> heard_by(const Nic& guest, Nic& source) {
-  std::vector<std::string> texts;
+// Up to the one that says "end".
+std::vector<std::string> frames_heard_by(const Nic& guest, Nic& source) {
+  std::vector<std::string> frames;
   hypervisor::Poller poller;
   for (const Time give_up = Time::clock::now() + 60s; Time::clock::now() < give_up;) {
     poller.watch(guest.tap());
@@ -41,12 +52,19 @@ std::vector<std::string> heard_by(const Nic& guest, Nic& source) {
     source.on_wake(poller);
     std::string frame(2000, '\0');
     frame.resize(std::max<ssize_t>(::read(guest.tap(), frame.data(), frame.size()), 0));
-    if (frame.size() < kVirtioHeader + kToGuest.size() || frame.substr(kVirtioHeader + 12, 2) != kToGuest.substr(12))
-      continue;
-    if (frame.ends_with("end")) return texts;
-    texts.push_back(frame.substr(kVirtioHeader + kToGuest.size()));
+    if (frame.ends_with(kToGuest.substr(12) + "end")) return frames;
+    if (frame.size() >= kVirtioHeader + kToGuest.size()) frames.push_back(frame.substr(kVirtioHeader));
   }
   throw std::runtime_error("the last frame never came");
+}
+
+// What the test's own frames among those say.
+std::vector<std::string> heard_by(const Nic& guest, Nic& source) {
+  std::vector<std::string> texts;
+  for (const std::string& frame : frames_heard_by(guest, source)) {
+    if (frame.substr(12, 2) == kToGuest.substr(12)) texts.push_back(frame.substr(kToGuest.size()));
+  }
+  return texts;
 }
 
 // In a thread, whose network namespace goes away with it.
@@ -63,8 +81,8 @@ void on_a_bridge(const std::function<void()>& test) {
 
 TEST(Nic, WhatCameDuringThePauseReachesTheDestinationOnceAndInOrder) {
   on_a_bridge([] {
-    Nic source("br0", kGuest);
-    Nic destination("br0", kGuest);
+    Nic source(nic_with(""), kGuest);
+    Nic destination(nic_with(""), kGuest);
     // A bridge's port forwards a moment after it has come up.
     while (std::system("test $(bridge link | grep -c forwarding) = 2") != 0) continue;
     source.announce();
@@ -84,10 +102,39 @@ TEST(Nic, WhatCameDuringThePauseReachesTheDestinationOnceAndInOrder) {
   });
 }
 
+// A bridge takes the tag off a frame that comes in by a port, and the kernel then keeps it apart.
+TEST(Nic, AFrameIsSentAgainWithItsTag) {
+  on_a_bridge([] {
+    Nic source(nic_with(""), kGuest);
+    Nic destination(nic_with(""), kGuest);
+    const Nic client(nic_with(""), {2, 0, 0, 0, 0, 3});
+    while (std::system("test $(bridge link | grep -c forwarding) = 3") != 0) continue;
+    source.announce();
+    source.open_recorder();
+    source.start_recording();
+    const std::string tagged = std::string("\2\0\0\0\0\2\2\0\0\0\0\3\x81\0\0\x0a\x88\xb5", 18) + "tagged";
+    const std::string written = std::string(kVirtioHeader, '\0') + tagged;
+    ASSERT_GT(::write(client.tap(), written.data(), written.size()), 0);
+    send_to_guest("end");
+    ASSERT_THAT(frames_heard_by(source, source), Contains(EndsWith(tagged.substr(12))));
+    destination.announce();
+    EXPECT_THAT(frames_heard_by(destination, source), Contains(EndsWith(tagged.substr(12))));
+  });
+}
+
+TEST(Nic, ABridgeThatDoesNotFilterNeverGetsAPortThatHasVlans) {
+  on_a_bridge([] {
+    for (const char* settings : {"vlan: 10", "trunk: 10"}) {
+      EXPECT_THAT([&] { Nic(nic_with(settings), kGuest); },
+                  ThrowsMessage<std::runtime_error>(HasSubstr("br0 does not keep VLANs apart")));
+    }
+  });
+}
+
 TEST(Nic, APauseThatWasUndoneLeavesNothingToSendAgain) {
   on_a_bridge([] {
-    Nic source("br0", kGuest);
-    Nic destination("br0", kGuest);
+    Nic source(nic_with(""), kGuest);
+    Nic destination(nic_with(""), kGuest);
     while (std::system("test $(bridge link | grep -c forwarding) = 2") != 0) continue;
     source.announce();
     source.open_recorder();

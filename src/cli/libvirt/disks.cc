@@ -1,0 +1,94 @@
+// A domain's disks, in the order in which the guest finds them.
+#include "cli/libvirt/reading.h"
+
+namespace baton::cli::libvirt {
+namespace {
+
+// libvirt orders a bus's disks by their targets: vda, ..., vdz, vdaa.
+std::vector<Element> in_guests_order(std::vector<Element> disks) {
+  std::map<std::string, size_t> buses;
+  for (const Element disk : disks) buses.emplace(Xml::peek(disk, "target/@bus"), buses.size());
+  std::ranges::stable_sort(disks, {}, [&](Element disk) {
+    const std::string name = Xml::peek(disk, "target/@dev");
+    return std::tuple(buses.at(Xml::peek(disk, "target/@bus")), name.size(), name);
+  });
+  return disks;
+}
+
+bool is_virtio(Element disk) {
+  return Xml::has(disk, "target[@bus='virtio' or (not(@bus) and starts-with(@dev, 'vd'))]");
+}
+
+// Baton boots from the first.
+void put_boot_disk_first(Reading& reading, std::vector<Element>& disks) {
+  reading.xml.take_all(reading.xml.root(), "os/boot/@dev[.='hd' or .='cdrom'] | devices/disk/boot/@order");
+  const bool cdrom_first = Xml::has(reading.xml.root(), "os/boot[1]/@dev = 'cdrom'");
+  const auto first = std::ranges::min_element(disks, {}, [&](Element disk) {
+    return std::pair(disk.child("boot").attribute("order").as_uint(UINT_MAX),
+                     Xml::has(disk, "@device='cdrom'") != cdrom_first);
+  });
+  if (first == disks.end()) return;
+  const auto is_named_alike = [&](Element disk) {
+    return is_virtio(disk) == is_virtio(*first) &&
+           Xml::has(disk, "@device='cdrom'") == Xml::has(*first, "@device='cdrom'");
+  };
+  if (std::any_of(disks.begin(), first, is_named_alike))
+    reading.lose(first->child("target"), "the disk that the guest boots from becomes its first, so their names change");
+  std::rotate(disks.begin(), first, first + 1);
+}
+
+bool can_be_carried(Reading& reading, Element disk) {
+  bool refused = reading.refuse(
+      disk, "self::*[not(source/@file) or @device='lun' or driver/@type[. != 'raw' and . != 'qcow2']]",
+      "Baton's disks are raw or qcow2 files; name the file in the XML, or make one with `qemu-img convert`");
+  refused |= reading.refuse(disk, ".//encryption | .//slices | .//dataStore | mirror | transient | shareable | blockio",
+                            "the guest would not find its data as it left it, since Baton lacks this");
+  return !refused;
+}
+
+void read_bus(Reading& reading, Element element, v1::QemuDisk& disk) {
+  Xml& xml = reading.xml;
+  const bool is_cdrom = xml.take(element, "@device") == "cdrom";
+  disk.set_bus(is_cdrom ? v1::QemuDisk::CDROM : is_virtio(element) ? v1::QemuDisk::VIRTIO : v1::QemuDisk::SCSI);
+  disk.set_read_only(!xml.take_all(element, "readonly").empty() || is_cdrom);
+  xml.take_all(element, "target/@dev | target/@bus[.='virtio' or (.='scsi' and //controller/@model='virtio-scsi')]");
+  if (!is_virtio(element) && !Xml::has(element, "target/@bus")) reading.lose(element, "it moves to virtio-scsi");
+  reading.lose(element, "target/@bus", "it moves to virtio-scsi, for which the guest needs a driver");
+}
+
+void read_disk(Reading& reading, Element element) {
+  Xml& xml = reading.xml;
+  v1::QemuDisk& disk = *reading.settings().add_disks();
+  disk.set_image(xml.take(element, "source/@file"));
+  disk.set_serial(xml.take(element, "serial"));
+  disk.set_write_through(!xml.take(element, "driver/@cache[.='writethrough' or .='directsync']").empty());
+  read_bus(reading, element, disk);
+  xml.take_all(element,
+               "@type | source/@index | driver/@name[.='qemu'] | driver/@io | driver/@discard[.='unmap'] | "
+               "driver/@cache[.='none' or .='writeback' or .='default']");
+
+  DiskFile file{.is_qcow2 = xml.take(element, "driver/@type") == "qcow2",
+                .has_no_more_bases = Xml::has(element, ".//backingStore[not(*)]")};
+  for (const Element base : Xml::all(element, ".//backingStore[*]"))
+    file.bases.push_back(Xml::peek(base, "source/@file"));
+  xml.take_all(element, "backingStore");
+  reading.domain.disk_files[disk.image()] = std::move(file);
+}
+
+}  // namespace
+
+void read_disks(Reading& reading) {
+  const Element root = reading.xml.root();
+  const std::string is_empty_drive = "(@device='cdrom' and not(source/@*[name() != 'index'])) or @device='floppy'";
+  reading.lose(root, "devices/disk[" + is_empty_drive + "]", "the guest has no floppy, and no drive that is empty");
+  std::vector<Element> disks = in_guests_order(Xml::all(root, "devices/disk[not(" + is_empty_drive + ")]"));
+  std::erase_if(disks, [&](Element disk) {
+    if (can_be_carried(reading, disk)) return false;
+    reading.xml.take_all(disk, ". | @* | *");
+    return true;
+  });
+  put_boot_disk_first(reading, disks);
+  for (const Element disk : disks) read_disk(reading, disk);
+}
+
+}  // namespace baton::cli::libvirt
