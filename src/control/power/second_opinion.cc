@@ -1,6 +1,7 @@
 // Batches the questions, and follows each beat.
 #include "control/power/second_opinion.h"
 
+#include "control/placement/need.h"
 #include "control/power/table.h"
 #include "host/beat/beat_file.h"
 
@@ -93,9 +94,17 @@ void SecondOpinion::follow_up_dials(const cluster::Beats& question, const std::s
   }
 }
 
-void SecondOpinion::on_answer(const Host& witness, const cluster::Beats& answer) {
+void SecondOpinion::on_answer(const Host& witness, const cluster::Beats& read) {
   const auto asked = witnesses_.extract(witness.name);
-  if (!asked || answer.beats().empty() || answer.beats_size() > kHostsInOneQuestion) return;
+  if (!asked || read.beats_size() > kHostsInOneQuestion) return;
+  // A copy of a host's storage, or one that the host once had, has a beat of it that stands still whatever it does.
+  cluster::Beats answer;
+  *answer.mutable_asked_at() = read.asked_at();
+  for (const cluster::Beat& beat : read.beats()) {
+    const Host* host = context_.fleet.host(beat.host());
+    if (host && !storages_differ(witness, *host) && !witness.record.storage().is_copy()) *answer.add_beats() = beat;
+  }
+  if (answer.beats().empty()) return;
   before_able_witness_ = asked.mapped();
   take(answer);
   cluster::Gossip gossip;

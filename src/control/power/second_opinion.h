@@ -38,7 +38,7 @@ class SecondOpinion {
   void knock_at(const Host& host) { watches_[host.name].peer_address = host.record.spec().peer_address(); }
   void forget(const Host& host) { watches_.erase(host.name); }
 
-  void on_answer(const Host& witness, const cluster::Beats& answer);
+  void on_answer(const Host& witness, const cluster::Beats& read);
   void on_gossip(const cluster::Gossip& gossip);
 
  private:

@@ -1,5 +1,6 @@
 // No cut or fence rests on a reading, a check or a record that has gone stale.
 #include "control/state/keys.h"
+#include "host/beat/beat_file.h"
 #include "tests/simulator/actors/store_mistakes.h"
 #include "tests/simulator/fencing/site.h"
 
@@ -155,6 +156,18 @@ TEST(Evidence, NoHostIsCutBesideAControllerThatWouldLetItInMeanwhile) {
   EXPECT_EQ(site.hold_on(0), v1::HostPower::CONTROL_PLANE_OUTAGE);
   EXPECT_THAT(site.grid.cuts_sent, IsEmpty());
   EXPECT_TRUE(site.moves_within(0, Site::kWait));
+}
+
+TEST(Evidence, ABeatThatAHostLeftOnAnotherStorageDoesNotKeepItOnAndItsVmRestartsOnItsOwn) {
+  Scenario scenario = fleet_of(4);
+  scenario.fleet.controllers = 1;
+  scenario.fleet.hosts.resize(9, {.link = Rate::of(100_MiB, 1s), .has_second_storage = true});
+  Site site(scenario);
+  const host::BeatFile left{.run = 1, .interval_ms = 1000, .stamp = 1};
+  site.world.second_files[host::BeatFile::path_of(host_name(0))] = left.text();
+  site.strike("pause");
+  EXPECT_TRUE(site.moves_within(0, 3 * Site::kWait));
+  EXPECT_FALSE(site.world.second_files.contains("vms/vm-0/1"));
 }
 
 TEST(Evidence, WitnessesWithoutTheStorageDoNotKeepAHungHostOn) {

@@ -45,7 +45,7 @@ World::World(const Fleet& fleet, uint64_t seed, Tracing tracing)
       store(queue, random.bits()),
       records(store, witnesses, log) {
   store.create_cluster();
-  files[storage::kClusterIdFile] = MemoryStore::kCluster.value;
+  files[storage::kClusterIdFile] = second_files[storage::kClusterIdFile] = MemoryStore::kCluster.value;
   store.weather.latency = fleet.store_latency;
   for (uint32_t i = 0; i < fleet.controllers; ++i) {
     const ControllerSurroundings around{queue, network,     controller_directory, store,
@@ -53,8 +53,14 @@ World::World(const Fleet& fleet, uint64_t seed, Tracing tracing)
     controllers.emplace_back(around, fmt::format("ctl-{}", i), random.bits()).start();
   }
   for (size_t i = 0; i < fleet.hosts.size(); ++i) {
-    const Host::Surroundings around{queue, network, host_directory_, controller_directory, witnesses, faults,
-                                    log,   files};
+    const Host::Surroundings around{queue,
+                                    network,
+                                    host_directory_,
+                                    controller_directory,
+                                    witnesses,
+                                    faults,
+                                    log,
+                                    fleet.hosts[i].has_second_storage ? second_files : files};
     hosts.emplace_back(around, agent_options(fleet, i), fleet.vms, fleet.hosts[i].link, random.bits()).start_agent();
   }
   if (fleet.uplink.known()) uplinks_.resize(fleet.racks, Uplink{fleet.uplink});

@@ -22,6 +22,8 @@ struct Fleet {
     Bytes memory;
     uint32_t devices_of_each_model = 0;
     uint32_t device_slots = 0;
+    // The checkers know only the first, so it must get no VM.
+    bool has_second_storage = false;
   };
 
   // They host devices of every model in `device_models`.
@@ -76,6 +78,7 @@ class World {
   MemoryStore store;
   Records records;
   SharedStorage::Files files;
+  SharedStorage::Files second_files;
   // What each of the tenants' flows has delivered.
   std::vector<const Bytes*> tenant_bytes;
   // A rollback has yet to be noticed, and these voters could show it.
