@@ -40,4 +40,7 @@ Reading each claim before deleting it would have needed no such file, but costs 
 `tests/spin/floor.pml` has each request as a step, stalls anywhere, links that land after their host's death, stale names, and a host of 0.3.0: 10 million states with two new hosts, and eight weakenings that are each caught.
 Four in ten of the simulator's seeds delete after one to four claims.
 
+In the simulator, 50,000 moves of four VMs leave 433 files, and there were never more than 529; they would have left 100,000. The random seeds catch a search that ignores the floor, but not a link that does:
+that takes a false fence, which they never give. `AStartWhoseClaimLandsAfterItsNumberWasFreedDoesNotRun` plays it by hand. The floor takes a move from 27 requests to 30, and deletion adds about two, in the background.
+
 End files are not deleted. A move that completes leaves none.

@@ -80,6 +80,22 @@ A draft now lasts through precopy, so a destination that crashes leaves one. It 
 A guest's write is at least a write and a sync, so in the last row the guests alone ask for 480 of the 500, and Baton's calls wait behind theirs.
 No pause of 100 ms is to be had from that server. But pauses that were predicted just within the budget overran or were undone: one timing is a poor guess of a queue that varies.
 
+## A real guest's move, and the saturated server again
+
+Counted at the mounts, with the images on them too, for one idle guest with a kernel, an initrd and a raw disk. The aim of 30 is missed.
+
+| Part | Requests |
+| --- | --- |
+| Claims, with [the floor](old-claims.md) | 30, as for a simulated VM |
+| One timing on each host, which all its guests share | 13 each |
+| Lookups of the three images, on both hosts | About 50. The model counts every `stat`, most of which an NFS client answers itself |
+| The destination's copy of the kernel and initrd | 114 reads of 128 KiB. A guest that boots from its disk has none |
+| In precopy, over 10 s | None but those of [the storage's mark](which-storage.md#a-mark-that-an-old-copy-lacks). Once the attempt is armed, the source's host times the storage once a second |
+
+`real-guests.toml` at 10 ms and 500 requests a second, once more and at a load of 40 to 60: 16 of 24 moved, with pauses of 204 ms at the median and 309 ms at most, and two over the budget. The server was saturated throughout, and a claim took about 260 ms.
+That follows from the file. Once 24 guests each have a request waiting, every request takes 24 / 500 s + 10 ms = 58 ms, and a claim needs at least a link and then a sync. So no pause there can be under 116 ms while claims stay in it.
+To move them all, Baton would have to keep to the 20 requests a second that the guests leave. It would admit guests by the storage's spare rate, as it does by links'. That was not built.
+
 ## What is left
 
 The queue is each host's own. Many hosts that saturate one server still lengthen each other's claims, and only the timing before a pause then holds a guest back.

@@ -49,6 +49,9 @@ That leaves a copy that is first mounted while every host of the original is dow
 An independent test found that an empty host stayed in the wrong pool after its mount was repaired: it makes no call, and no VM is sent to it. Once a controller has seen
 two storages, it asks each empty host to look again every 10 s. A cluster with one storage pays nothing.
 
+Placement, drains and restarts kept to a pool, but power fencing did not: any host could speak for another's beat. A host that had changed storage had left a beat on the old one, whose readings alternated
+with the real ones, so it looked alive for ever. A witness now counts only if it has the host's storage and is no copy. Witnesses are still asked in turn, so a small pool in a large cell waits longer for its first reading.
+
 ## A mark that an old copy lacks
 
 The two cases that were left have one cause: the check compared hosts with each other, and nothing remembered the storage itself. Now the controllers' records hold a number for each

@@ -92,6 +92,7 @@ void StorageProber::on_inspected(const VmName& vm, const vm::Event& event) {
 void StorageProber::raise_mark(const cluster::StorageProbe& question) {
   // A question is repeated until its answer has arrived.
   if (question.id() == raised_.id()) return answer(raised_, raised_.error());
+  if (question.id() == raising_.id()) return;
   vm::Command command;
   command.set_raise_mark(question.mark());
   if (!ask_process_(VmName{question.vm()}, std::move(command))) return answer(question, "the VM does not run here");
