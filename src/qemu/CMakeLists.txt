@@ -12,13 +12,12 @@ baton_library(baton_qemu_probe
 
 # An agent finds its host's real devices, and each guest's process takes some.
 baton_library(baton_vfio
-  SOURCES vfio/assignment.cc vfio/device.cc vfio/examination.cc vfio/host_settings.cc vfio/inventory.cc
+  SOURCES vfio/assignment.cc vfio/device.cc vfio/driver.cc vfio/examination.cc vfio/host_settings.cc vfio/inventory.cc
           vfio/preparation.cc
   USES baton_qemu_settings baton_vm_link absl::strings xxhash)
 
 # It is loaded into QEMU, which has neither a C++ runtime nor a sanitizer's. baton-qemu carries it within itself.
-add_library(baton_shim MODULE shim/reclaim.cc shim/shim.cc)
-target_sources(baton_shim PRIVATE shim/flash.cc)
+add_library(baton_shim MODULE shim/flash.cc shim/reclaim.cc shim/shim.cc shim/vfio.cc)
 target_include_directories(baton_shim PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(baton_shim PRIVATE -fno-sanitize=all -fno-exceptions -fvisibility=hidden)
 target_link_options(baton_shim PRIVATE -fno-sanitize=all -s)
@@ -30,6 +29,10 @@ baton_library(baton_qemu_pages
   SOURCES pages/allocator.cc pages/arriving_pages.cc pages/frame_reader.cc pages/huge_pages.cc pages/leaving_pages.cc
           pages/page_hashes.cc pages/splitter.cc pages/zero_reclaimer.cc
   USES baton_handover baton_vm_link xxhash)
+
+baton_library(baton_vfio_live
+  SOURCES vfio/live/bank.cc vfio/live/function.cc vfio/live/loan.cc vfio/live/receiver.cc vfio/live/sender.cc
+  USES baton_qemu_pages baton_vfio)
 
 baton_library(baton_qemu
   SOURCES cache_mode.cc device_port.cc dirty_estimate.cc name_check.cc power_off_note.cc receiver.cc
@@ -43,7 +46,7 @@ baton_library(baton_qemu
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
           console/console.cc console/serial_line.cc
           shim/shim_link.cc
-  USES baton_qemu_pages baton_log baton_messages baton_qemu_probe baton_storage_folder baton_vfio xxhash
+  USES baton_qemu_pages baton_log baton_messages baton_qemu_probe baton_storage_folder baton_vfio_live xxhash
        protobuf::libprotobuf)
 add_dependencies(baton_qemu baton_shim)
 
