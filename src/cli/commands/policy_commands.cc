@@ -7,6 +7,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/policy_flags.h"
+#include "cli/local/real_guest_flags.h"
 #include "cli/output/policy_views.h"
 
 namespace baton::cli {
@@ -84,19 +85,40 @@ void add_last_resort_flags(CLI::App& command, v1::VmPolicy& policy) {
 struct SetArguments {
   std::vector<std::string> names;
   v1::VmPolicy policy;
+  v1::VmSpec spec;
   std::vector<std::string> cleared;
 };
 
-void set_policies(Context& context, const CLI::App& command, const SetArguments& arguments) {
+v1::SetVmSpecRequest change_of_spec(const CLI::App& command, const SetArguments& arguments) {
+  std::set<std::string> fields = fields_given_to(command);
+  for (const std::string& flag : arguments.cleared) {
+    const CLI::Option* option = command.get_option_no_throw("--" + flag);
+    if (option && option->count() > 0)
+      throw Error(Exit::kBadInput, fmt::format("give --{0} or --clear {0}, not both", flag));
+    fields.merge(fields_set_by(flag));
+  }
+  v1::SetVmSpecRequest request;
+  *request.mutable_spec() = arguments.spec;
+  request.mutable_fields()->Assign(fields.begin(), fields.end());
+  return request;
+}
+
+void set_vms(Context& context, const CLI::App& command, const SetArguments& arguments) {
   v1::SetVmPolicyRequest request;
   *request.mutable_policy() = arguments.policy;
   for (const auto& [flag, field] : kFields) {
-    const bool given = command.count("--" + flag) > 0;
-    const bool cleared = std::ranges::count(arguments.cleared, flag) > 0;
-    if (given && cleared) throw Error(Exit::kBadInput, fmt::format("give --{0} or --clear {0}, not both", flag));
-    if (given || cleared) request.add_fields(field);
+    if (command.count("--" + flag) > 0 || std::ranges::count(arguments.cleared, flag) > 0) request.add_fields(field);
   }
-  if (request.fields().empty()) throw Error(Exit::kBadInput, "say what to change; see 'baton vm set --help'");
+  v1::SetVmSpecRequest of_spec = change_of_spec(command, arguments);
+  const bool changes_spec = !of_spec.fields().empty();
+  // Each is a call of its own, and one could fail after the other.
+  if (changes_spec && !request.fields().empty())
+    throw Error(Exit::kBadInput, "change a guest's spec and its policy in separate commands");
+  if (changes_spec && arguments.names.size() > 1 &&
+      !(arguments.spec.qemu().disks().empty() && !arguments.spec.qemu().has_uefi()))
+    throw Error(Exit::kBadInput, "VMs cannot share what they write; give --disk and --uefi for one at a time");
+  if (!changes_spec && request.fields().empty())
+    throw Error(Exit::kBadInput, "say what to change; see 'baton vm set --help'");
 
   const std::vector<std::string> etags = context.etags(arguments.names, &Client::first_etag_of_vm);
   // A name that was not found goes first, so that a mistyped one changes nothing.
@@ -107,21 +129,26 @@ void set_policies(Context& context, const CLI::App& command, const SetArguments&
   std::vector<v1::Vm> vms;
   for (const size_t i : order) {
     if (!seen.insert(arguments.names[i]).second) continue;
-    request.set_name(arguments.names[i]);
-    request.set_etag(etags[i]);
-    request.set_idempotency_key(fmt::format("{}-{}", context.idempotency_key(), i));
+    const auto call = [&](auto method, auto& change) {
+      change.set_name(arguments.names[i]);
+      change.set_etag(etags[i]);
+      change.set_idempotency_key(fmt::format("{}-{}", context.idempotency_key(), i));
+      return context.client().call(method, change);
+    };
     try {
-      vms.push_back(context.client().call(&Stub::SetVmPolicy, request));
+      vms.push_back(changes_spec ? call(&Stub::SetVmSpec, of_spec) : call(&Stub::SetVmPolicy, request));
     } catch (const Error& error) {
       if (vms.empty()) throw;
-      throw Error(
-          error.exit() == Exit::kUnreachable ? Exit::kUnreachable : Exit::kFailed,
-          fmt::format("changed {}, but stopped at {}: {}", counted(vms.size(), "VM"), request.name(), error.what()));
+      throw Error(error.exit() == Exit::kUnreachable ? Exit::kUnreachable : Exit::kFailed,
+                  fmt::format("changed {}, but stopped at {}: {}", counted(vms.size(), "VM"), arguments.names[i],
+                              error.what()));
     }
   }
   std::string text;
-  for (const v1::Vm& vm : vms)
-    text += fmt::format("{}: {}.\n", vm.name(), vm.has_policy() ? summary(vm.policy()) : "no policy");
+  for (const v1::Vm& vm : vms) {
+    text += changes_spec ? details(vm)
+                         : fmt::format("{}: {}.\n", vm.name(), vm.has_policy() ? summary(vm.policy()) : "no policy");
+  }
   context.print({text, list_view(vms).json});
 }
 
@@ -166,19 +193,22 @@ void add_overrides(CLI::App& command, const std::function<v1::Overrides*()>& ove
 }
 
 void add_vm_set_command(CLI::App& vm, Context& context) {
-  CLI::App& command = add_command(
-      vm, "set", "Change what VMs ask of every move",
-      {"baton vm set db-0 db-1 db-2 --group db --spread racks --pause-budget 50ms",
-       "baton vm set web-0 --notice 24h --window 'Sat 02:00' --window-length 4h",
-       "baton vm set trainer-0 --when-stuck pause --longest-pause 30s", "baton vm set web-0 --clear notice,window"});
-  auto& arguments =
-      on_run<SetArguments>(command, [&](const SetArguments& given) { set_policies(context, command, given); });
+  CLI::App& command =
+      add_command(vm, "set", "Change what VMs ask of every move, or what stopped guests are made of",
+                  {"baton vm set db-0 db-1 db-2 --group db --spread racks --pause-budget 50ms",
+                   "baton vm set web-0 --notice 24h --window 'Sat 02:00' --window-length 4h",
+                   "baton vm set trainer-0 --when-stuck pause --longest-pause 30s",
+                   "baton vm set web-0 --clear notice,window", "baton vm set db --memory 8GiB --nic br0,vlan=10"});
+  auto& arguments = on_run<SetArguments>(command, [&](const SetArguments& given) { set_vms(context, command, given); });
   settings::add_list(command, "VM", arguments.names, "Their names", settings::problem_with_name)
       ->type_name("")
       ->required();
   add_policy_flags(command, arguments.policy);
+  add_flags_to_change_a_guest(command, arguments.spec);
   const auto problem_with = [](const std::string& flag) {
-    return kFields.contains(flag) ? "" : "'" + flag + "' is not the name of one of the flags above, such as notice";
+    return kFields.contains(flag) || !fields_set_by(flag).empty()
+               ? ""
+               : "'" + flag + "' is not the name of one of the flags above, such as notice";
   };
   settings::add_list(command, "--clear", arguments.cleared, "Remove what these flags set", problem_with)
       ->type_name("FLAG")

@@ -87,6 +87,7 @@ class ApiService final : public v1::Baton::Service {
     BATON_SERVE(SetVmPolicy, set_vm_policy, SetVmPolicyRequest, Vm)
     BATON_SERVE(DeleteVm, delete_vm, ChangeRequest, Vm)
     BATON_SERVE(StopVm, stop_vm, PowerRequest, Vm)
+    BATON_SERVE(SetVmSpec, set_vm_spec, SetVmSpecRequest, Vm)
     BATON_SERVE(StartVm, start_vm, PowerRequest, Vm)
     BATON_SERVE(OpenConsole, open_console, ChangeRequest, ConsoleSession)
     BATON_SERVE(UseConsole, use_console, UseConsoleRequest, UseConsoleResponse)

@@ -146,6 +146,8 @@ void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, con
   journal::Forebear& forebear = *record.add_forebears();
   forebear.set_lineage(copy.lineage());
   forebear.set_epoch(copy.epoch());
+  // An operator may have changed a guest's spec since the backup.
+  if (hypervisor::is_real_guest(copy.spec())) *record.mutable_spec() = copy.spec();
   record.set_owner(host);
   record.set_epoch(copy.epoch());
   record.set_epoch_run(run);

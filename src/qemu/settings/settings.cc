@@ -11,6 +11,7 @@
 #include "hypervisor/backends.h"
 #include "qemu/settings/identity.h"
 #include "qemu/settings/images.h"
+#include "qemu/settings/nics.h"
 #include "qemu/settings/vfio.h"
 
 namespace baton::qemu {
@@ -36,6 +37,7 @@ std::string problem_with_nics(const v1::QemuSettings& settings) {
     if (!is_valid_name(nic.bridge()) || nic.bridge().size() >= IFNAMSIZ) {
       return fmt::format("\"{}\" is not the name of a bridge, which has 15 characters at most", nic.bridge());
     }
+    if (std::string problem = problem_with_port(nic); !problem.empty()) return problem;
     if (nic.mac().empty()) continue;
     if (const auto mac = parse_mac(nic.mac()); !mac || (mac->front() & kMulticastBit) != 0 || *mac == Mac{}) {
       return fmt::format("\"{}\" is not a unicast MAC address, such as 52:54:00:12:34:56", nic.mac());
@@ -55,7 +57,7 @@ std::string problem_with_pci_buses(const v1::QemuSettings& settings) {
 
 // Those that no host of 0.3.0 has.
 std::set<std::string> newer_features_needed_by(const v1::QemuSettings& settings) {
-  std::set<std::string> features;
+  std::set<std::string> features = features_of_nics(settings);
   for (const v1::QemuDisk& disk : settings.disks()) {
     if (!disk.bases().empty()) features.insert(kDiskBases);
     if (is_on_scsi(disk) || !disk.serial().empty() || disk.write_through()) features.insert(kDiskOptions);

@@ -1,0 +1,14 @@
+// Finds out whether something else is using a disk.
+#pragma once
+
+#include <filesystem>
+
+#include "base/descriptor.h"
+
+namespace baton::cli::libvirt {
+
+// Keeps QEMU, on any host, from writing the file while the result is open. Throws an Error if something is writing it,
+// or, if it is to be written, has any lock on it. The path must be canonical.
+Descriptor keep_writers_off(const std::filesystem::path& path, bool is_to_be_written);
+
+}  // namespace baton::cli::libvirt
