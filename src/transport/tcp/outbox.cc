@@ -68,18 +68,32 @@ void Outbox::push(Outgoing frame) {
 }
 
 void Outbox::write_to(Stream& stream) {
-  for (; !queue_.empty(); queue_.pop_front(), part_ = 0) {
+  for (; !queue_.empty(); queue_.pop_front(), written_ = {}) {
     const Outgoing& frame = queue_.front();
-    for (; part_ <= frame.payload.size(); ++part_, offset_in_part_ = 0) {
-      const auto part = part_ == 0 ? std::as_bytes(std::span{frame.header}) : frame.payload[part_ - 1];
-      while (offset_in_part_ < part.size()) {
-        const size_t count = stream.write(part.subspan(offset_in_part_));
-        if (count == 0) return;
-        offset_in_part_ += count;
-      }
+    while (written_.part <= frame.payload.size()) {
+      if (!write_some(frame, stream)) return;
     }
     held_ -= memory_of(frame);
   }
+}
+
+// Scattered pages share a TLS record. A header does not, so that the records of a long run begin where pages do.
+bool Outbox::write_some(const Outgoing& frame, Stream& stream) {
+  constexpr size_t kMostPieces = 4;
+  std::array<std::span<const std::byte>, kMostPieces> pieces;
+  size_t count = 0;
+  Position next = written_;
+  const size_t last_part = next.part == 0 ? 0 : frame.payload.size();
+  for (size_t room = Stream::kLargestWrite; room > 0 && count < kMostPieces && next.part <= last_part;) {
+    const auto part = next.part == 0 ? std::as_bytes(std::span{frame.header}) : frame.payload[next.part - 1];
+    const size_t size = std::min(room, part.size() - next.offset);
+    if (size > 0) pieces[count++] = part.subspan(next.offset, size);
+    room -= size;
+    next = next.offset + size == part.size() ? Position{next.part + 1, 0} : Position{next.part, next.offset + size};
+  }
+  if (count > 0 && stream.write(std::span{pieces}.first(count)) == 0) return false;
+  written_ = next;
+  return true;
 }
 
 }  // namespace baton::transport

@@ -45,11 +45,19 @@ class Outbox {
   void write_to(Stream& stream);
 
  private:
+  // Part 0 of a frame is its header.
+  struct Position {
+    size_t part = 0;
+    size_t offset = 0;
+  };
+
+  // False if the stream has no room.
+  bool write_some(const Outgoing& frame, Stream& stream);
+
   std::deque<Outgoing> queue_;
   Bytes held_;
-  // How far the first has been written. Part 0 is its header.
-  size_t part_ = 0;
-  size_t offset_in_part_ = 0;
+  // Of the first.
+  Position written_;
 };
 
 }  // namespace baton::transport

@@ -44,7 +44,7 @@ void RogueConnection::send_all_but(size_t late, std::string_view bytes, const st
   const Descriptor out{pair[1]};
   const Descriptor real{::dup(socket)};
   ::dup2(in.get(), socket);
-  ASSERT_EQ(stream_.write(std::as_bytes(std::span{bytes})), bytes.size());
+  ASSERT_EQ(write(bytes), bytes.size());
   stream_.socket().flush();
   ::dup2(real.get(), socket);
 
@@ -55,6 +55,10 @@ void RogueConnection::send_all_but(size_t late, std::string_view bytes, const st
   ::send(socket, &wire[early], late, 0);
 }
 
+size_t RogueConnection::write(std::string_view bytes) {
+  return stream_.write(std::array{std::as_bytes(std::span{bytes.substr(0, Stream::kLargestWrite)})});
+}
+
 void RogueConnection::step() try {
   if (!ended.empty()) return;
   if (reads) stream_.socket().receive();
@@ -62,7 +66,7 @@ void RogueConnection::step() try {
     while (const size_t count = stream_.read(decoder_.space())) {
       if (auto frame = decoder_.filled(count)) frames.push_back(*frame);
     }
-    if (!unsent_.empty()) unsent_.erase(0, stream_.write(std::as_bytes(std::span{unsent_})));
+    if (!unsent_.empty()) unsent_.erase(0, write(unsent_));
   }
   stream_.socket().flush();
 } catch (const ConnectionError& error) {
@@ -90,6 +94,7 @@ TestHost& Loopback::add_host(const TcpOptions& options) {
 RogueConnection& Loopback::add_rogue(const TestHost& target, const std::filesystem::path& certificates,
                                      int newest_tls) {
   const std::unique_ptr<SSL_CTX, security::Freer<SSL_CTX_free>> context{SSL_CTX_new(TLS_client_method())};
+  Stream::prepare(context.get());
   SSL_CTX_set_max_proto_version(context.get(), newest_tls);
   if (!certificates.empty()) {
     SSL_CTX_use_certificate_file(context.get(), (certificates / security::kCertificateFile).c_str(), SSL_FILETYPE_PEM);

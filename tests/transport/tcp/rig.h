@@ -89,6 +89,8 @@ class RogueConnection {
   std::string ended;
 
  private:
+  size_t write(std::string_view bytes);
+
   Stream stream_;
   HeaderDecoder decoder_{kLargestHeader};
   std::string unsent_;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/ids.h"
+#include "transport/tcp/wire/records.h"
 #include "transport/tcp/wire/socket.h"
 #include "transport/tcp/wire/tls_context.h"
 
@@ -14,8 +15,11 @@ namespace baton::transport {
 // Methods throw ConnectionError.
 class Stream {
  public:
+  // Every session's context must have been through this.
+  static void prepare(SSL_CTX* context);
+
   Stream(Socket socket, TlsSession tls);
-  // OpenSSL points at the socket.
+  // OpenSSL points at it.
   Stream(Stream&&) = delete;
 
   Socket& socket() { return socket_; }
@@ -27,19 +31,30 @@ class Stream {
   // As PEM; empty without TLS.
   std::string peer_certificate() const;
 
-  // These return 0 if the socket must first receive, or flush.
+  // The next bytes, where they lie, until the socket receives or they are consumed. Empty if it must first receive.
+  std::span<const std::byte> peek();
+  void consume(size_t count);
+  // These return 0 if the socket must first receive, or flush. A write takes all of the pieces or none, and they may
+  // come to kLargestWrite.
   size_t read(std::span<std::byte> into);
-  size_t write(std::span<const std::byte> from);
-  // Once `read` has returned 0: nothing is of use until this much more can be read.
+  size_t write(Pieces pieces);
+  static constexpr size_t kLargestWrite = Records::kLargestContent;
+  // Once there is nothing to read: nothing is of use until this much more can be read.
   void expect(size_t bytes);
 
  private:
+  static void on_secret(const SSL* session, const char* line);
   void throw_unless_starved(int result) const;
 
   Socket socket_;
   TlsSession tls_;
-  // What OpenSSL holds of a record that is not yet whole.
-  size_t partial_record_ = 0;
+  // Only during the handshake.
+  std::optional<RecordKeys::Secret> clients_secret_;
+  std::optional<RecordKeys::Secret> servers_secret_;
+  std::optional<Records> records_;
+  // The input begins with this much that has been decrypted, and the rest of its record.
+  size_t content_left_ = 0;
+  size_t trailer_ = 0;
 };
 
 }  // namespace baton::transport
