@@ -20,7 +20,7 @@ Socket& socket_of(BIO* bio) {
 int read_from_socket(BIO* bio, char* into, size_t size, size_t* count) {
   BorrowedBuffer& input = socket_of(bio).input();
   *count = std::min(size, input.data().size());
-  std::ranges::copy(input.data().first(*count), reinterpret_cast<std::byte*>(into));
+  std::copy_n(input.data().data(), *count, reinterpret_cast<std::byte*>(into));
   input.consume(*count);
   BIO_clear_retry_flags(bio);
   if (*count == 0) BIO_set_retry_read(bio);
@@ -31,7 +31,7 @@ int read_from_socket(BIO* bio, char* into, size_t size, size_t* count) {
 int write_to_socket(BIO* bio, const char* from, size_t size, size_t* count) {
   BorrowedBuffer& output = socket_of(bio).output();
   *count = std::min(size, output.room());
-  std::ranges::copy(std::as_bytes(std::span{from, *count}), output.space().begin());
+  std::copy_n(reinterpret_cast<const std::byte*>(from), *count, output.space().data());
   output.filled(*count);
   return *count > 0 ? 1 : 0;
 }
@@ -141,7 +141,7 @@ void Stream::consume(size_t count) {
 size_t Stream::read(std::span<std::byte> into) {
   const std::span<const std::byte> bytes = peek();
   const size_t count = std::min(bytes.size(), into.size());
-  std::ranges::copy(bytes.first(count), into.begin());
+  std::copy_n(bytes.data(), count, into.data());
   consume(count);
   return count;
 }
@@ -163,7 +163,7 @@ size_t Stream::write(Pieces pieces) {
     return size;
   }
   for (const std::span<const std::byte> piece : pieces) {
-    std::ranges::copy(piece, output.space().begin());
+    std::copy_n(piece.data(), piece.size(), output.space().data());
     output.filled(piece.size());
   }
   return size;
