@@ -33,9 +33,7 @@ Bytes Path::window() const {
   Bytes planned = lower(service_.due, Rate{2 * present_rate_.bytes_per_s}).in(planned_trip());
   // What is due may rest on another path, a thousand times faster.
   if (!present_rate_.known()) planned = std::min(planned, tuning_.worthwhile_chunk * kChunksInAFirstWindow);
-  static const int x = getenv("X_EXTRA") ? atoi(getenv("X_EXTRA")) : 0;
-  const Duration in_threads = service_.only_workers ? std::max<Duration>(x * 1ms - 2 * (round_trip() - idle_trip()), 0ms) : Duration{};
-  const Bytes while_no_queue = present_rate_.in(idle_trip() + short_queue() * 3 / 4 + in_threads);
+  const Bytes while_no_queue = present_rate_.in(idle_trip() + short_queue() * 3 / 4);
   // A queue on the way back delays the answers, and a smaller window would not shorten it.
   const Bytes unanswered = present_rate_.in(std::min(on_return_, round_trip() - idle_trip()));
   // What has arrived behind a lost packet is in no queue either, but cannot be confirmed yet.

@@ -84,7 +84,6 @@ class Path {
   bool uses_only_workers() const { return service_.only_workers; }
   Duration planned_trip() const;
   Bytes window() const;
-  Rate present_rate() const { return present_rate_; }
   // A paused VM does not wait for the window.
   std::optional<Room> room(Time now, bool paused) const;
   // For how long the link would stay busy without another chunk, and still have half of its short queue.

@@ -7,7 +7,6 @@
 namespace baton::transport {
 namespace {
 
-#define KNOB(n, d) ([] { static const double v = getenv(n) ? atof(getenv(n)) : d; return v; }())
 using migration::Hold;
 using migration::Urgency;
 using Scope = Outflow::Scope;
@@ -503,11 +502,10 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
   const bool paused = claim.urgency == Urgency::kPaused;
   // On a slow path, the connections that a fast one needed would only overflow the queue.
   const Rate on_such_paths{path.rate_is_settled() ? 2 * path.best_rate().bytes_per_s * static_cast<double>(routes) : 0};
-  const Rate at_present = KNOB("X_CH", 0) ? path.present_rate() : Rate{};
   const auto for_threads =
-      static_cast<size_t>(1 + std::max(lower(meter_.best(), on_such_paths), at_present).bytes_per_s / tuning_.one_thread.bytes_per_s);
+      static_cast<size_t>(1 + lower(meter_.best(), on_such_paths).bytes_per_s / tuning_.one_thread.bytes_per_s);
   const size_t connections = std::max<size_t>(for_threads, contention_.connections());
-  const auto busy = static_cast<size_t>(std::max(meter_.best(), at_present).bytes_per_s / kBusyChannel.bytes_per_s * KNOB("X_BUSY", 1));
+  const auto busy = static_cast<size_t>(meter_.best().bytes_per_s / kBusyChannel.bytes_per_s);
   const size_t most = std::min<size_t>(std::max(busy, kUsualChannels), tuning_.channels);
   const auto channels = static_cast<Channel>(std::min((connections + routes - 1) / routes, most));
   // A connection that is to win a share from tenants must always have chunks waiting.
@@ -524,16 +522,10 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
               .awaits_repairs = is_long && contention_.lossy()});
   const Duration met = std::chrono::floor<std::chrono::milliseconds>(path.round_trip());
   peers_.set_options(entry.link, {.paused = paused,
-                                  .paced = (contention_.lossy() && !KNOB("X_NOPACE", 0)) || for_threads < kManyThreads,
+                                  .paced = contention_.lossy() || for_threads < kManyThreads,
                                   .bold = uses_reservation(entry) || contention_.bold() || is_long,
                                   .local_queue = contention_.shares_its_link() ? met : Duration{}});
 
-  static Time last;
-  if (KNOB("X_TRACE", 0) && now - last > 10ms) {
-    last = now;
-    fprintf(stderr, "TR %.3f ch %d/%d win %.1f fly %.1f best %.0f path %.0f due %.0f rtt %.1f left %.0f del %.0f lossy %d\n", to_seconds(now.time_since_epoch()), (int)channels, (int)path.channels(),
-      path.window().real() / 1e6, path.in_flight().real() / 1e6, meter_.best().bytes_per_s / 1e6, path.rate().bytes_per_s / 1e6, due(now, claim, routes).bytes_per_s / 1e6, to_seconds(path.round_trip()) * 1e3, entry.outflow.memory_left().real() / 1e6, path.delivered().real() / 1e6, contention_.lossy());
-  }
   const bool spares = contention_.lossy() && entry.route->takes_repeats;
   const Channel wanted = std::min(std::max(channels, spares ? kChannelsWithSpares : 1), tuning_.channels);
   while (!paused && path.channels() < wanted) pad(now, entry, path.channels() + 1, Bytes{1});
