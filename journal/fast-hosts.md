@@ -136,7 +136,7 @@ padding first, gave 4.7 and 4.5 ms, and were left out.
 A fast host is paced once it retransmits. On the emulated links it always does, since they reorder packets: on the Xeon, the receivers reported every retransmitted
 segment as a duplicate. 3c599520 left such duplicates out of the count, to get the 8% of "never pace". In turn with the old agent it was **slower in all three
 pairs**: 8.16, 2.28 and 3.34 times the floor, against 4.63, 2.07 and 2.19. That machine's cores were taken away for 718, 35 and 97 s, so this may be noise; or unpaced bursts may
-do badly there. It was undone. Three pairs on a quiet machine would settle it.
+do badly there. It was undone. A quiet machine later [settled it](tls-records.md#pacing-channels-and-the-window) in favour of the change.
 
 ## Left to do
 

@@ -56,7 +56,7 @@ On 32 idle cores, in turn, with seeds 21 to 23 and Debian 12's OpenSSL. The comm
 | `real-guests` | 16.1, 15.2, 15.1 | 229, 225, 222 | Median 43, 44, 46 | No slower: met. Its clients wait no longer: missed |
 | The same at 76e21036 | 17.2, 17.4, 17.5 | 233, 236, 240 | Median 30, 35, 32 | |
 
-The first run of `real-guests` had 71 s of its processors stolen. **Its median pause is 12 ms longer, and its median blackout 19 ms.** The causes were not separated. There are three suspects.
+The first run of `real-guests` had 71 s of its processors stolen. **Its median pause is 12 ms longer, and its median blackout 19 ms.** There were three suspects, and [the cause was another](#why-the-pause-was-longer).
 QEMU loads its devices only after `Finish`, where it used to load them as they came. New guests have one more PCI device, the balloon. And the destination's QEMU now maps each page only as the guest touches it.
 Under a load of 115 to 170 on the same number of cores, that drain was also slower than at 76e21036: 22.2 and 20.5 s, against 18.9 and 18.8.
 
@@ -68,6 +68,24 @@ Two later changes were measured apart. That was one guest of 3 GiB at 100 Gbit/s
 | Resident runs hashed in place; huge pages allocated ahead, from the source's list | 3.22 | 2,168 | 790, a third of them allocating | 115 |
 
 QEMU's naming was under 2% of the samples. Most of the rest is the path that simulated VMs share: encryption, its copies, and the kernel's network.
+
+## Why the pause was longer
+
+Each message of both `baton-qemu` was timed, in `real-guests` with 12 guests on a busy machine. These are medians of one run each, in ms from `stop`.
+
+| | 0.3.0 | Before | After |
+| --- | --- | --- | --- |
+| The source's QEMU has saved everything | 8.1 | 8.0 | 7.6 |
+| The destination has `Finish` | 13.3 | **18.7** | 12.6 |
+| Its QEMU has loaded | 20.1 | 29.2 | 20.9 |
+| It has verified, which now includes restoring the disks' cache modes | 20.3 | 30.7 | 22.0 |
+| The workload's median pause | 28.1 | 35.0 | 27.8 |
+
+**The hot pages went twice.** A Linux guest keeps about 1.3 MB dirty, however short the round. The last query marked them, and stop-copy sent them at once. A millisecond later QEMU named them again, and that round had to wait
+for the first to land. Now the last round waits until the guest's last writes have been marked, but no longer than the dirty pages would take to send, so it can at worst cost what it can save.
+Skipping pages whose hash had not changed was rejected: a page can be hashed, changed, sent and changed back.
+
+Of the three suspects, loading after `Finish` costs about 1.5 ms, the time in which the devices' 350 KB cross. In a profile of the 120 ms after the guest resumed, the kernel had under 3% of the vCPUs' samples, so mapping pages is not what clients wait for.
 
 ## Tests
 

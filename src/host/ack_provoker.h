@@ -48,6 +48,7 @@ class AckProvoker final : public hypervisor::Hypervisor,
     peers_.set_options(link, options);
   }
   Bytes retransmitted(LinkId link) override { return peers_.retransmitted(link); }
+  Bytes duplicated(LinkId link) override { return peers_.duplicated(link); }
   Bytes sent_by_interface() override { return peers_.sent_by_interface(); }
   void admit(LinkId link, const VmName& vm, AttemptNumber attempt) override { peers_.admit(link, vm, attempt); }
   void revoke(const VmName& vm) override { peers_.revoke(vm); }

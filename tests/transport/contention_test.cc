@@ -263,5 +263,19 @@ TEST_F(ContentionTest, ItIsLossyForAWhileAfterSteadyLossesButNotAfterOneBurst) {
   EXPECT_FALSE(contention.lossy());
 }
 
+TEST_F(ContentionTest, PacketsThatOnlyChangePlacesAreNotDropped) {
+  const auto retransmit = [&](Bytes needless) {
+    for (int review = 0; review < 4; ++review) {
+      contention.on_retransmitted(64_KiB);
+      contention.on_duplicated(needless);
+      send(1, 0);
+    }
+  };
+  retransmit(60_KiB);
+  EXPECT_FALSE(contention.drops_packets());
+  retransmit(8_KiB);
+  EXPECT_TRUE(contention.drops_packets());
+}
+
 }  // namespace
 }  // namespace baton::transport

@@ -48,6 +48,8 @@ void Contention::review(Time now, Bytes sent_by_interface, Bytes in_flight, bool
   review_at_ = now + tuning_.ping_every;
   others_lately_ = std::max(others, kKeptAtEachReview * others_lately_);
   most_together_ = std::max(most_together_, total);
+  retransmitted_lately_ = (retransmitted_lately_ + retransmitted_) / 2;
+  duplicated_lately_ = duplicated_lately_ / 2;
   const double lost = std::exchange(retransmitted_, {}).none() ? 0 : 1;
   if (!std::exchange(sent_, {}).none()) reviews_with_loss_ += kWeightOfAReview * (lost - reviews_with_loss_);
   // A queue that has stood since before the first ping looks like none.

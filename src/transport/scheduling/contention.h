@@ -20,6 +20,8 @@ class Contention {
 
   void on_delivered(Bytes bytes) { sent_ += bytes; }
   void on_retransmitted(Bytes bytes) { retransmitted_ += bytes; }
+  // Retransmissions that turned out to be needless, since packets had only changed places.
+  void on_duplicated(Bytes bytes) { duplicated_lately_ += bytes; }
   // The longest that its paths have, for the next review.
   void on_queue(Duration queue) { queue_ = queue; }
   // The host is about to send. The first review comes soon, to see what the other traffic has without migrations.
@@ -40,6 +42,8 @@ class Contention {
   bool bold() const { return bold_; }
   // Queues on its paths have lately overflowed, so a pause is likely to lose packets too.
   bool lossy() const { return reviews_with_loss_ > 0.5; }
+  // The same, unless most of what was taken for lost has arrived after all.
+  bool drops_packets() const { return lossy() && duplicated_lately_ < retransmitted_lately_ / 2; }
 
  private:
   void leave_room(Time now, double total, double others, bool wanted_more);
@@ -57,6 +61,9 @@ class Contention {
   Time review_at_{};
   Bytes sent_by_interface_;
   Bytes in_flight_;
+  // Both are halved at each review.
+  Bytes retransmitted_lately_;
+  Bytes duplicated_lately_;
 
   // In bytes a second: the most that the other traffic has lately had; the most that the interface has sent in all;
   // and, while there is a limit, what it sends when nothing is held back.

@@ -112,6 +112,8 @@ class Path {
   bool lagging(Time now) const;
   // While it was busy, without a reservation.
   Rate rate() const { return meter_.rate(); }
+  // Over about its last window.
+  Rate present_rate() const { return present_rate_; }
   Rate best_rate() const { return meter_.best_sustained(); }
   bool rate_is_settled() const { return meter_.settled(); }
 

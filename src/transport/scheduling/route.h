@@ -27,6 +27,7 @@ struct Route {
   Rate share;
   // In all, and whether any was since the review before the last.
   Bytes retransmitted;
+  Bytes duplicated;
   bool is_losing = false;
   // A pause was lost while its state was still on the way, so priority gains less here than it once did.
   bool failed_a_pause = false;

@@ -395,6 +395,8 @@ void Scheduler::review_contention(Time now) {
     const Bytes before = std::exchange(route.retransmitted, peers_.retransmitted(link));
     route.is_losing = route.retransmitted > before;
     contention_.on_retransmitted(route.retransmitted - before);
+    const Bytes duplicated_before = std::exchange(route.duplicated, peers_.duplicated(link));
+    contention_.on_duplicated(route.duplicated - duplicated_before);
   }
   contention_.on_queue(queue);
   const bool wanted_more = traffic_.report().limit() != cluster::Traffic::IDLE &&
@@ -502,10 +504,12 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
   const bool paused = claim.urgency == Urgency::kPaused;
   // On a slow path, the connections that a fast one needed would only overflow the queue.
   const Rate on_such_paths{path.rate_is_settled() ? 2 * path.best_rate().bytes_per_s * static_cast<double>(routes) : 0};
-  const auto for_threads =
-      static_cast<size_t>(1 + lower(meter_.best(), on_such_paths).bytes_per_s / tuning_.one_thread.bytes_per_s);
+  // While the rate still grows, an average lags by more than a new channel takes to open.
+  const Rate at_present = now < growing_until_ ? path.present_rate() : Rate{};
+  const Rate to_carry = std::max(lower(meter_.best(), on_such_paths), at_present);
+  const auto for_threads = static_cast<size_t>(1 + to_carry.bytes_per_s / tuning_.one_thread.bytes_per_s);
   const size_t connections = std::max<size_t>(for_threads, contention_.connections());
-  const auto busy = static_cast<size_t>(meter_.best().bytes_per_s / kBusyChannel.bytes_per_s);
+  const auto busy = static_cast<size_t>(std::max(meter_.best(), at_present).bytes_per_s / kBusyChannel.bytes_per_s);
   const size_t most = std::min<size_t>(std::max(busy, kUsualChannels), tuning_.channels);
   const auto channels = static_cast<Channel>(std::min((connections + routes - 1) / routes, most));
   // A connection that is to win a share from tenants must always have chunks waiting.
@@ -522,7 +526,7 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
               .awaits_repairs = is_long && contention_.lossy()});
   const Duration met = std::chrono::floor<std::chrono::milliseconds>(path.round_trip());
   peers_.set_options(entry.link, {.paused = paused,
-                                  .paced = contention_.lossy() || for_threads < kManyThreads,
+                                  .paced = contention_.drops_packets() || for_threads < kManyThreads,
                                   .bold = uses_reservation(entry) || contention_.bold() || is_long,
                                   .local_queue = contention_.shares_its_link() ? met : Duration{}});
 

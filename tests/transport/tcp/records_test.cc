@@ -81,7 +81,9 @@ class AgainstOpenSsl : public ::testing::TestWithParam<Side> {
     const long size = BIO_get_mem_data(SSL_get_wbio(peer.get()), &bytes);
     return {bytes, static_cast<size_t>(size)};
   }
-  void arrives(std::string_view bytes) { ASSERT_EQ(::send(far_end.get(), bytes.data(), bytes.size(), 0), bytes.size()); }
+  void arrives(std::string_view bytes) {
+    ASSERT_EQ(::send(far_end.get(), bytes.data(), bytes.size(), 0), bytes.size());
+  }
 
   testing::Scratch scratch_;
   Descriptor far_end;

@@ -109,6 +109,15 @@ Bytes SocketHandle::retransmitted() const {
   return Bytes{uint64_t{info.tcpi_total_retrans} * info.tcpi_snd_mss};
 }
 
+// The C library's tcp_info ends before tcpi_dsack_dups, and the kernel's header cannot be included beside it.
+Bytes SocketHandle::duplicated() const {
+  constexpr size_t kDsackDupsAt = 216;
+  std::array<uint32_t, kDsackDupsAt / sizeof(uint32_t) + 1> words{};
+  socklen_t size = sizeof words;
+  ::getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, words.data(), &size);
+  return Bytes{uint64_t{words.back()} * words[offsetof(tcp_info, tcpi_snd_mss) / sizeof(uint32_t)]};
+}
+
 Duration SocketHandle::round_trip() const {
   return from_us(info_of(descriptor()).tcpi_rtt);
 }

@@ -58,6 +58,8 @@ class SocketHandle {
   // From now on the kernel spreads each window over its round trip.
   void pace() const;
   Bytes retransmitted() const;
+  // The part of that which the peer has reported as duplicates.
+  Bytes duplicated() const;
   // 0 until it has connected.
   Duration round_trip() const;
   void set_dscp(int mark) const;
