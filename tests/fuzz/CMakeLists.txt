@@ -2,7 +2,6 @@ baton_fuzzer(fuzz_compressed_chunks SOURCES compressed_chunks.cc USES baton_tcp_
 baton_fuzzer(fuzz_peer_frames SOURCES peer_frames.cc USES baton_tcp_peers)
 baton_fuzzer(fuzz_qemu_packets SOURCES qemu_packets.cc USES baton_qemu_pages protobuf::libprotobuf)
 baton_fuzzer(fuzz_resume SOURCES resume.cc USES baton_scheduler protobuf::libprotobuf)
-baton_fuzzer(fuzz_tls_records SOURCES tls_records.cc USES baton_tcp_peers)
 baton_fuzzer(fuzz_vm_inputs SOURCES vm_inputs.cc USES baton_sim protobuf::libprotobuf)
 # These use a header that comes with Clang.
 if(BATON_FUZZ)

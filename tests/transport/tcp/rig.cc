@@ -94,7 +94,6 @@ TestHost& Loopback::add_host(const TcpOptions& options) {
 RogueConnection& Loopback::add_rogue(const TestHost& target, const std::filesystem::path& certificates,
                                      int newest_tls) {
   const std::unique_ptr<SSL_CTX, security::Freer<SSL_CTX_free>> context{SSL_CTX_new(TLS_client_method())};
-  Stream::prepare(context.get());
   SSL_CTX_set_max_proto_version(context.get(), newest_tls);
   if (!certificates.empty()) {
     SSL_CTX_use_certificate_file(context.get(), (certificates / security::kCertificateFile).c_str(), SSL_FILETYPE_PEM);

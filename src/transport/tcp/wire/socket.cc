@@ -45,7 +45,7 @@ bool would_block() {
 
 }  // namespace
 
-std::span<std::byte> BorrowedBuffer::data() const {
+std::span<const std::byte> BorrowedBuffer::data() const {
   if (!block_) return {};
   return std::span{*block_}.subspan(begin_, end_ - begin_);
 }
@@ -68,12 +68,6 @@ void BorrowedBuffer::filled(size_t count) {
 void BorrowedBuffer::consume(size_t count) {
   begin_ += count;
   give_back_if_empty();
-}
-
-void BorrowedBuffer::compact() {
-  if (begin_ == 0) return;
-  std::memmove(block_->data(), block_->data() + begin_, end_ - begin_);
-  end_ -= std::exchange(begin_, 0);
 }
 
 std::vector<std::unique_ptr<BorrowedBuffer::Block>>& BorrowedBuffer::spares() {
@@ -161,14 +155,29 @@ Socket Socket::connect(const Endpoint& endpoint, const std::string& congestion_c
   return socket;
 }
 
+size_t Socket::read(std::span<std::byte> into) {
+  const size_t count = std::min(into.size(), in_.data().size());
+  if (count == 0) return 0;
+  std::memcpy(into.data(), in_.data().data(), count);
+  in_.consume(count);
+  return count;
+}
+
+size_t Socket::write(std::span<const std::byte> from) {
+  const size_t count = std::min(from.size(), out_.room());
+  if (count == 0) return 0;
+  std::memcpy(out_.space().data(), from.data(), count);
+  out_.filled(count);
+  return count;
+}
+
 void Socket::wake_for(size_t bytes) {
   if (std::exchange(wakes_for_, bytes) == bytes) return;
   set_option(descriptor(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
 }
 
 bool Socket::receive() {
-  in_.compact();
-  if (in_.room() == 0) return true;
+  if (!in_.data().empty()) return true;
   const std::span<std::byte> space = in_.space();
   const ssize_t count = ::recv(descriptor(), space.data(), space.size(), 0);
   if (count == 0) throw ConnectionError("the peer closed the connection");

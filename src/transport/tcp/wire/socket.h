@@ -22,13 +22,11 @@ class BorrowedBuffer {
   // Fits a core's second-level cache with room to spare.
   static constexpr size_t kSize = 132 * 1024;
 
-  std::span<std::byte> data() const;
+  std::span<const std::byte> data() const;
   size_t room() const { return kSize - end_; }
   std::span<std::byte> space();
   void filled(size_t count);
   void consume(size_t count);
-  // Moves the data to the front.
-  void compact();
 
  private:
   using Block = std::array<std::byte, kSize>;
@@ -86,13 +84,15 @@ class Socket {
   int descriptor() const { return handle_.descriptor(); }
   const SocketHandle& handle() const { return handle_; }
 
-  // What has been received and not yet consumed, and what has yet to be flushed.
-  BorrowedBuffer& input() { return in_; }
-  BorrowedBuffer& output() { return out_; }
+  // These two touch only the buffers, and return how many bytes they copied.
+  size_t read(std::span<std::byte> into);
+  size_t write(std::span<const std::byte> from);
+  size_t write_room() const { return out_.room(); }
+  size_t unread() const { return in_.data().size(); }
   // The socket counts as readable only once the kernel holds this much.
   void wake_for(size_t bytes);
 
-  // Adds to the input from the kernel, and may move what it holds. False if nothing came.
+  // Refills the input from the kernel if it is empty. False if there is still nothing to read.
   bool receive();
   // The last refill took all that the kernel had.
   bool drained() const { return drained_; }

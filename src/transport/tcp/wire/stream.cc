@@ -1,4 +1,4 @@
-// Has OpenSSL shake hands through a Socket's buffers, and then makes and opens the records in them.
+// Has OpenSSL read and write a Socket's buffers.
 #include "transport/tcp/wire/stream.h"
 
 #include <fmt/format.h>
@@ -13,26 +13,23 @@
 namespace baton::transport {
 namespace {
 
+// More than a record's header, tag and type, so that a write always leaves room for a KeyUpdate and an alert.
+constexpr size_t kRecordOverhead = 256;
+
 Socket& socket_of(BIO* bio) {
   return *static_cast<Socket*>(BIO_get_data(bio));
 }
 
 int read_from_socket(BIO* bio, char* into, size_t size, size_t* count) {
-  BorrowedBuffer& input = socket_of(bio).input();
-  *count = std::min(size, input.data().size());
-  std::copy_n(input.data().data(), *count, reinterpret_cast<std::byte*>(into));
-  input.consume(*count);
+  *count = socket_of(bio).read(std::as_writable_bytes(std::span{into, size}));
   BIO_clear_retry_flags(bio);
   if (*count == 0) BIO_set_retry_read(bio);
   return *count > 0 ? 1 : 0;
 }
 
-// A whole handshake fits the buffer.
+// Stream::write makes sure of room first. Only a peer that asks for replies and reads none can fill the buffer.
 int write_to_socket(BIO* bio, const char* from, size_t size, size_t* count) {
-  BorrowedBuffer& output = socket_of(bio).output();
-  *count = std::min(size, output.room());
-  std::copy_n(reinterpret_cast<const std::byte*>(from), *count, output.space().data());
-  output.filled(*count);
+  *count = socket_of(bio).write(std::as_bytes(std::span{from, size}));
   return *count > 0 ? 1 : 0;
 }
 
@@ -54,50 +51,22 @@ const BIO_METHOD* socket_method() {
 
 }  // namespace
 
-void Stream::prepare(SSL_CTX* context) {
-  SSL_CTX_set_keylog_callback(context, on_secret);
-  // A ticket would be a record under the keys that Records takes over.
-  SSL_CTX_set_num_tickets(context, 0);
-}
-
-// OpenSSL has no other way to give a secret out. The line is its name, the client's random number, and the secret.
-void Stream::on_secret(const SSL* session, const char* line) {
-  Stream& stream = *static_cast<Stream*>(SSL_get_app_data(session));
-  const std::string_view text = line;
-  const bool is_clients = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (!is_clients && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
-  RecordKeys::Secret& secret = (is_clients ? stream.clients_secret_ : stream.servers_secret_).emplace();
-  size_t size = 0;
-  const int result = OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, line + text.rfind(' ') + 1, '\0');
-  BATON_CHECK(result == 1 && size == secret.size());
-}
-
-Stream::Stream(Socket socket, TlsSession tls) : socket_(std::move(socket)), tls_(std::move(tls)) {
+Stream::Stream(Socket socket, TlsSession tls, uint64_t records_a_key)
+    : socket_(std::move(socket)), tls_(std::move(tls)), records_a_key_(records_a_key) {
   if (!tls_) return;
   BIO* bio = BIO_new(socket_method());
   BATON_CHECK(bio);
   BIO_set_data(bio, &socket_);
   BIO_set_init(bio, 1);
   SSL_set_bio(tls_.get(), bio, bio);
-  SSL_set_app_data(tls_.get(), this);
 }
 
 bool Stream::shake_hands() {
-  if (!tls_ || records_) return true;
+  if (!tls_) return true;
   ERR_clear_error();
-  if (const int result = SSL_do_handshake(tls_.get()); result != 1) {
-    throw_unless_starved(result);
-    return false;
-  }
-  BATON_CHECK(SSL_CIPHER_get_id(SSL_get_current_cipher(tls_.get())) == TLS1_3_CK_AES_128_GCM_SHA256);
-  // OpenSSL reads no further than it must, so any application data is still in the input.
-  if (SSL_has_pending(tls_.get()) == 1) throw ConnectionError("TLS failed: more came with the end of the handshake");
-  const bool is_server = SSL_is_server(tls_.get()) == 1;
-  records_.emplace((is_server ? servers_secret_ : clients_secret_).value(),
-                   (is_server ? clients_secret_ : servers_secret_).value());
-  for (auto* secret : {&clients_secret_, &servers_secret_}) OPENSSL_cleanse((*secret)->data(), (*secret)->size());
-  SSL_free_buffers(tls_.get());
-  return true;
+  const int result = SSL_do_handshake(tls_.get());
+  if (result != 1) throw_unless_starved(result);
+  return result == 1;
 }
 
 std::optional<HostName> Stream::certified_peer() const {
@@ -114,59 +83,53 @@ std::string Stream::peer_certificate() const {
   return tls_ ? security::to_pem(SSL_get0_peer_certificate(tls_.get())) : "";
 }
 
-std::span<const std::byte> Stream::peek() {
-  BorrowedBuffer& input = socket_.input();
-  if (!tls_) return input.data();
-  while (content_left_ == 0) {
-    const std::span<std::byte> bytes = input.data();
-    const std::optional<Records::Opened> record = records_.value().open(bytes);
-    if (!record) return {};
-    content_left_ = record->content.size();
-    const size_t header = content_left_ == 0 ? record->size : record->content.data() - bytes.data();
-    trailer_ = record->size - header - content_left_;
-    input.consume(header);
-  }
-  return input.data().first(content_left_);
-}
-
-void Stream::consume(size_t count) {
-  if (tls_) {
-    BATON_CHECK(count <= content_left_);
-    content_left_ -= count;
-    if (content_left_ == 0) count += std::exchange(trailer_, 0);
-  }
-  socket_.input().consume(count);
-}
-
 size_t Stream::read(std::span<std::byte> into) {
-  const std::span<const std::byte> bytes = peek();
-  const size_t count = std::min(bytes.size(), into.size());
-  std::copy_n(bytes.data(), count, into.data());
-  consume(count);
+  if (!tls_) return socket_.read(into);
+  // OpenSSL would allocate a buffer, only to find that there is nothing to put in it.
+  const size_t unread = socket_.unread();
+  if (unread == 0 && SSL_pending(tls_.get()) == 0) return 0;
+  size_t count = 0;
+  const int result = SSL_read_ex(tls_.get(), into.data(), into.size(), &count);
+  if (result != 1) throw_unless_starved(result);
+  partial_record_ = result == 1 ? 0 : partial_record_ + unread;
   return count;
 }
 
 // A wake costs more than a packet does. The peer owes at least this much, since TLS only adds bytes.
 void Stream::expect(size_t bytes) {
   constexpr size_t kMostToWaitFor = 256 * 1024;
-  const size_t owed = bytes - std::min(bytes, socket_.input().data().size());
+  const size_t owed = bytes - std::min(bytes, partial_record_);
   socket_.wake_for(std::clamp<size_t>(owed, 1, kMostToWaitFor));
 }
 
 size_t Stream::write(Pieces pieces) {
-  BorrowedBuffer& output = socket_.output();
   size_t size = 0;
   for (const std::span<const std::byte> piece : pieces) size += piece.size();
-  if (size == 0 || output.room() < size + Records::kOverhead) return 0;
-  if (tls_) {
-    output.filled(records_.value().seal(pieces, output.space()));
-    return size;
-  }
-  for (const std::span<const std::byte> piece : pieces) {
-    std::copy_n(piece.data(), piece.size(), output.space().data());
-    output.filled(piece.size());
+  BATON_CHECK(size <= kLargestWrite);
+  if (size == 0 || socket_.write_room() < size + kRecordOverhead) return 0;
+  if (!tls_) {
+    for (const std::span<const std::byte> piece : pieces) socket_.write(piece);
+  } else if (pieces.size() == 1) {
+    write_record(pieces.front());
+  } else {
+    // A record costs more than a copy of a page does.
+    alignas(64) std::array<std::byte, kLargestWrite> gathered;
+    std::byte* end = gathered.data();
+    for (const std::span<const std::byte> piece : pieces) end = std::copy_n(piece.data(), piece.size(), end);
+    write_record(std::span{gathered}.first(size));
   }
   return size;
+}
+
+void Stream::write_record(std::span<const std::byte> content) {
+  if (++records_written_ % records_a_key_ == 0) {
+    if (SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) throw ConnectionError("TLS failed: no new key");
+  }
+  size_t count = 0;
+  const int result = SSL_write_ex(tls_.get(), content.data(), content.size(), &count);
+  if (result == 1) return;
+  throw_unless_starved(result);
+  throw ConnectionError("TLS failed: a message of the peer's is incomplete");
 }
 
 // Leaves the thread's error queue empty, or its next connection would be blamed for what is in it.

@@ -5,7 +5,6 @@
 #include <span>
 
 #include "base/ids.h"
-#include "transport/tcp/wire/records.h"
 #include "transport/tcp/wire/socket.h"
 #include "transport/tcp/wire/tls_context.h"
 
@@ -15,11 +14,14 @@ namespace baton::transport {
 // Methods throw ConnectionError.
 class Stream {
  public:
-  // Every session's context must have been through this.
-  static void prepare(SSL_CTX* context);
+  using Pieces = std::span<const std::span<const std::byte>>;
+  static constexpr size_t kLargestWrite = SSL3_RT_MAX_PLAIN_LENGTH;
+  // RFC 8446 allows a key of AES-GCM 2^24.5 full records, or 360 GiB, and OpenSSL never replaces one by itself. A
+  // channel can carry more than that of one large guest.
+  static constexpr uint64_t kRecordsAKey = uint64_t{1} << 24;
 
-  Stream(Socket socket, TlsSession tls);
-  // OpenSSL points at it.
+  Stream(Socket socket, TlsSession tls, uint64_t records_a_key = kRecordsAKey);
+  // OpenSSL points at the socket.
   Stream(Stream&&) = delete;
 
   Socket& socket() { return socket_; }
@@ -31,30 +33,23 @@ class Stream {
   // As PEM; empty without TLS.
   std::string peer_certificate() const;
 
-  // The next bytes, where they lie, until the socket receives or they are consumed. Empty if it must first receive.
-  std::span<const std::byte> peek();
-  void consume(size_t count);
-  // These return 0 if the socket must first receive, or flush. A write takes all of the pieces or none, and they may
-  // come to kLargestWrite.
+  // These return 0 if the socket must first receive, or flush.
   size_t read(std::span<std::byte> into);
+  // Takes all of the pieces or none, as one TLS record. They may come to kLargestWrite.
   size_t write(Pieces pieces);
-  static constexpr size_t kLargestWrite = Records::kLargestContent;
-  // Once there is nothing to read: nothing is of use until this much more can be read.
+  // Once `read` has returned 0: nothing is of use until this much more can be read.
   void expect(size_t bytes);
 
  private:
-  static void on_secret(const SSL* session, const char* line);
+  void write_record(std::span<const std::byte> content);
   void throw_unless_starved(int result) const;
 
   Socket socket_;
   TlsSession tls_;
-  // Only during the handshake.
-  std::optional<RecordKeys::Secret> clients_secret_;
-  std::optional<RecordKeys::Secret> servers_secret_;
-  std::optional<Records> records_;
-  // The input begins with this much that has been decrypted, and the rest of its record.
-  size_t content_left_ = 0;
-  size_t trailer_ = 0;
+  const uint64_t records_a_key_;
+  uint64_t records_written_ = 0;
+  // What OpenSSL holds of a record that is not yet whole.
+  size_t partial_record_ = 0;
 };
 
 }  // namespace baton::transport

@@ -8,7 +8,6 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "security/certificates.h"
-#include "transport/tcp/wire/stream.h"
 
 namespace baton::transport {
 namespace {
@@ -28,7 +27,7 @@ void configure(SSL_CTX* context) {
   SSL_CTX_set_max_cert_list(context, static_cast<long>(kLargestCertificateChain.count()));
   // Every connection shows a certificate afresh.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  Stream::prepare(context);
+  SSL_CTX_set_num_tickets(context, 0);
   // An idle connection holds no buffers, and the peer has the authority's certificate already.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
 }
