@@ -66,7 +66,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [compression](compression.md): ahead of the link, on idle processors, against `virsh` with zstd
 - [cores-for-migrations](cores-for-migrations.md): an affinity, and what a guest's own work loses
 - [fast-hosts](fast-hosts.md): pages, hashing and channels at 100 Gbit/s, and how far the roofline is
-- [tls-records](tls-records.md): encrypting from the guest's memory into the socket's buffer; pacing and channels on fast paths
+- [tls-records](tls-records.md): OpenSSL's copies, and why records of our own were turned down; pacing and channels on fast paths
 - [default-deadline](default-deadline.md): a deadline that follows the first copy, and early word of a livelock
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
 

@@ -36,4 +36,4 @@ way. The summary now uses the same hash of a page as the running digest, so its 
 causes cannot be told apart, and the message names both (`WriteBeforeSending`).
 
 The comparison was also missing from the predicted pause: a guest of 128 MiB was predicted 31 ms and took 95. A constant rate would be wrong by a factor of ten between a host and an emulated one, and holes read faster than
-data. So each attempt times 8 MiB from across the guest's memory, and counts that rate for both hosts (`RealGuest.ComparingItsMemoryCountsInItsPause`).
+data. So each attempt times 8 MiB from across the guest's memory, and counts that rate for both hosts (`RealGuest.ComparingItsMemoryCountsInItsPause`). On a busy machine, pauses of 91, 452 and 624 ms were then predicted as 101, 378 to 513 and 563 to 715.

@@ -1,4 +1,4 @@
-# TLS records without OpenSSL's copies
+# OpenSSL's copies, and pacing on fast paths
 
 **The problem.** `fast-host.toml` took twice its floor, and 1.3 times the CPU of `baton-roofline`. The guess was the kernel's networking and wake-ups. But the machine is simply full: Baton and the roofline both keep about 25 of its
 32 processors busy, so time follows CPU. In a profile on a Xeon with OpenSSL 3.0, the cipher was 25% of all samples and the channels' system calls 17%. Copies in the channels were 10%, and libssl with its allocations about 4%.
@@ -12,10 +12,10 @@ Each run of pages also had a record of its own, and a real guest's runs are ofte
 | OpenSSL straight on the socket | [A system call for each record](data-path.md#buffer-the-socket-or-let-openssl-use-it-directly) costs more than the copy |
 | Decrypt straight into the guest's memory | Bytes would land before their tag was checked, perhaps over a good copy of a repeated chunk |
 | A protocol of our own, with larger records | It would need a version, and a review that TLS has had |
-| **Take the records over after the handshake, as kernel TLS does** | Chosen. The wire is unchanged, and OpenSSL still does all the cryptography |
+| Take the records over after the handshake, as kernel TLS does | Built, in 337a8261, and **turned down**. It saves 15% of a link's CPU with the wire unchanged. But it replaces the library where that matters most, with 200 lines keyed from OpenSSL's key log. Kernel TLS is the library's way to that gain |
+| **Gather scattered pages into one `SSL_write`** | Chosen |
 
-The cost is 200 lines that must be right. They are tested against OpenSSL's own records in both roles, with padding, tickets and key updates, and are fuzzed. OpenSSL never replaces a key by itself, though AES-GCM is good for only
-360 GiB, which one channel of a 2 TiB guest can pass. These records do.
+That work found that OpenSSL never replaces a key by itself, though AES-GCM is good for only 360 GiB, which one channel of a 2 TiB guest can pass. A connection now asks for a new key every 2^24 records.
 
 `link_speed --channels 2 --gib 4` on a busy Xeon with OpenSSL 3.0, in turn. CPU seconds a GiB, for both ends:
 
@@ -24,7 +24,9 @@ The cost is 200 lines that must be right. They are tested against OpenSSL's own 
 | Long runs of pages | 1.63, 1.60, 1.60 | 1.36, 1.39, 1.35 |
 | `--run-pages 1 --chunk-kib 256` | 2.24, 2.23, 2.24 | 1.36, 1.35, 1.36 |
 
-The first version gained only 6% on long runs: GCC 12's `std::ranges::copy` from constant bytes had become a loop over single bytes.
+Gathering alone, in three later pairs while the machine's load fell, took scattered pages from 2.25, 2.12 and 1.34 to 1.76, 1.07 and 1.12: about a fifth, since the load changed within the second pair. It does nothing for long runs.
+
+The first version of the records gained only 6% on long runs: GCC 12's `std::ranges::copy` from constant bytes had become a loop over single bytes.
 
 ## Pacing, channels and the window
 
@@ -33,7 +35,7 @@ Each row adds one switch to those above it. A quiet machine of 32 AMD EPYC cores
 | `fast-host` | Over the floor | CPU s a GiB | |
 | --- | --- | --- | --- |
 | Before, [on another day](fast-hosts.md#on-the-present-transport) | 1.96 to 2.01 | 3.97 to 4.10 | |
-| Records in place | 1.84, 1.94 | 3.52, 3.82 | |
+| Records in place | 1.84, 1.94 | 3.52, 3.82 | Turned down afterwards, so the product is slower than these rows |
 | No pacing for packets that only changed places | 1.77, 1.91 | 3.38, 3.71 | Kept. `ss` showed the peer reporting nearly every retransmission as a duplicate |
 | Channels by the last window's rate, not the average | 1.72, 2.01† | 3.33, 3.79† | Kept, but only while the rate grows |
 | 10 ms more window, less twice the queue that pings meet | 1.71, 1.88 | 3.35, 3.67 | Dropped. It put 52 MB in flight on a link of 25 Gbit/s |
