@@ -134,14 +134,7 @@ void create(Context& context, const CreateArguments& arguments, const BackendFla
                                              created, counted(requests.size(), "VM"), error.what()));
     }
   }
-  std::vector<v1::Vm> vms;
-  vms.reserve(requests.size());
-  for (const v1::CreateVmRequest& request : requests) {
-    vms.push_back(arguments.no_wait ? look_at_created(context.client(), request) : await_start(context, request));
-  }
-  context.print(list_view(vms));
-  if (arguments.no_wait) return;
-  for (const v1::Vm& vm : vms) require_running(vm, "created");
+  show_created(context, requests, arguments.no_wait);
 }
 
 double to_fractional_ms(Duration duration) {
@@ -288,6 +281,17 @@ void add_delete(CLI::App& vm, Context& context) {
 
 }  // namespace
 
+void show_created(Context& context, const std::vector<v1::CreateVmRequest>& requests, bool no_wait) {
+  std::vector<v1::Vm> vms;
+  vms.reserve(requests.size());
+  for (const v1::CreateVmRequest& request : requests) {
+    vms.push_back(no_wait ? look_at_created(context.client(), request) : await_start(context, request));
+  }
+  context.print(list_view(vms));
+  if (no_wait) return;
+  for (const v1::Vm& vm : vms) require_running(vm, "created");
+}
+
 void wait_until(Context& context, const std::string& what, const std::function<bool()>& settled) {
   constexpr Duration kLookEvery = 50ms;
   constexpr Duration kPatience = 2min;
@@ -335,6 +339,7 @@ void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend) {
   vm.require_subcommand(1);
   add_create(vm, context, backend);
   add_vm_set_command(vm, context);
+  add_vm_import_command(vm, context);
   add_vm_restart_command(vm, context);
   for (const auto add :
        {add_list, add_show, add_delete, add_real_guest_commands, add_unrecorded_commands, add_guest_commands})

@@ -99,7 +99,7 @@ void LocalCluster::plan(const ClusterShape& shape) {
   plan_hosts(shape, ports);
   if (shape.images.empty()) return;
   provide_storage();
-  fs::create_directory_symlink(fs::canonical(shape.images), dir_ / kStorage / qemu::kImageFolder);
+  fs::create_directory_symlink(fs::canonical(shape.images), images());
 }
 
 std::string LocalCluster::certify(security::Role role, const std::string& name) const {
@@ -366,6 +366,10 @@ void LocalCluster::remove() {
   fs::remove(dir_ / kStateFile);
   FreePorts::release_all_of(dir_);
   if (fs::is_empty(dir_)) fs::remove(dir_);
+}
+
+fs::path LocalCluster::images() const {
+  return dir_ / kStorage / qemu::kImageFolder;
 }
 
 std::vector<std::string> LocalCluster::web_addresses() const {

@@ -25,6 +25,30 @@ void add_memory(CommandLine& command, const v1::VmSpec& spec, int file) {
   command.add("-global", "migration.multifd-flush-after-each-section=off");
 }
 
+void add_nic(CommandLine& command, const VmName& vm, const v1::QemuSettings& settings, int number, const Nic& nic) {
+  const size_t queues = nic.queues().size();
+  const auto pass = [&](const char* option, const std::vector<Descriptor>& files) {
+    std::string text = fmt::format(",{}{}", option, queues > 1 ? "s" : "");
+    for (char before = '='; const Descriptor& file : files)
+      text += std::exchange(before, ':') + command.pass(file.get());
+    return text;
+  };
+  std::string backend = fmt::format("tap,id=nic{}", number) + pass("fd", nic.queues());
+  std::string device =
+      fmt::format("virtio-net-pci,netdev=nic{},mac={},romfile=", number, to_string(mac_of(vm, settings, number)));
+  // Of a NIC's offloads, only these are missing from some of the kernels that hosts may have.
+  if (settings.hardware_version() > 0) device += ",host_uso=off,guest_uso4=off,guest_uso6=off";
+  // An interrupt for each ring, and two for the device's own use.
+  if (queues > 1) device += fmt::format(",mq=on,vectors={}", 2 * queues + 2);
+  if (!nic.vhost().empty()) {
+    backend += ",vhost=on" + pass("vhostfd", nic.vhost());
+    // Linux 6.1's vhost lacks it, and a guest that had accepted it would not load there.
+    device += ",queue_reset=off";
+  }
+  command.add("-netdev", backend);
+  command.add("-device", device + pci_address_of(settings.nics(number)));
+}
+
 // QEMU is given no name, which might lead to another file by the time that it looks.
 void add_images(CommandLine& command, const v1::QemuSettings& settings, std::span<const ImageFile> images) {
   for (const ImageFile& image : images) {
@@ -118,14 +142,7 @@ CommandLine command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& 
     command.add("-serial", "chardev:devices");
   }
   add_root_ports(command, settings);
-  // Of a NIC's offloads, only these are missing from some of the kernels that hosts may have.
-  const char* offloads = settings.hardware_version() == 0 ? "" : ",host_uso=off,guest_uso4=off,guest_uso6=off";
-  for (int number = 0; number < settings.nics_size(); ++number) {
-    command.add("-netdev", fmt::format("tap,id=nic{},fd={}", number, command.pass(attachments.taps.at(number))));
-    command.add("-device", fmt::format("virtio-net-pci,netdev=nic{},mac={},romfile={}{}", number,
-                                       to_string(mac_of(arguments.vm, settings, number)), offloads,
-                                       pci_address_of(settings.nics(number))));
-  }
+  for (int number = 0; const Nic& nic : attachments.nics) add_nic(command, arguments.vm, settings, number++, nic);
   add_images(command, settings, attachments.images);
   add_disks(command, attachments.disks);
   command.add("-device", "virtio-rng-pci");
