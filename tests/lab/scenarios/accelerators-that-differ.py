@@ -1,13 +1,22 @@
 """Accelerators with no precopy, with no P2P, with a log of their own DMA, and with no migration at all; and ones that are
-slow, fail, or regrow for ever. Each is moved within the promises, or refused with the reason. Arguments choose cases."""
+slow, fail, hang, or regrow for ever. Each is moved within the promises, or refused with the reason. Last, a Linux guest
+with a disk and a NIC moves with some. Arguments choose cases."""
 
 import sys
 from typing import Any
 
-from lab.accelerated_guest import AcceleratedGuest, an_accelerated_guest, mismatches, offer, set_everywhere, summary_of
+from lab.accelerated_guest import (
+    FIRST_HOST,
+    AcceleratedGuest,
+    an_accelerated_guest,
+    mismatches,
+    offer,
+    set_everywhere,
+    summary_of,
+)
 from lab.cluster import baton
 from lab.commands import until
-from lab.guests import show
+from lab.guests import ORDINARY_LOAD, a_guest, show, unharmed
 from lab.scenario import check, say
 
 SYSTEMS = "debian-13,debian-13-qemu-11,debian-13-qemu-11"
@@ -89,9 +98,33 @@ def failing() -> None:
         guest.check_as_new()
 
 
+def hanging() -> None:
+    offer(2)
+    with an_accelerated_guest("stuck", 2) as guest:
+        guest.steer(transition_ms={1: 23000})
+        failure = guest.migrate("host-2")["failure"]
+        guest.steer(transition_ms={1: 0})
+        say(failure)
+        assert (failure["reason"], failure["devices"]) == ("REASON_DEVICE", [1]) and "hung" in failure["detail"]
+        guest.check()
+        until("it may move again", lambda: not show("vm", guest.name)["blockers"], 120)
+        say(summary_of(guest.move("host-2")))
+
+
+def under_linux() -> None:
+    offer(2)
+    with a_guest(41, FIRST_HOST, "--vfio", "accel=2", "--compare-memory", words=ORDINARY_LOAD) as name, unharmed(41):
+        guest = AcceleratedGuest(name, 2)
+        for host in ("host-0", "host-2"):
+            guest.steer(regrow_on_urgent_query={0: 1})
+            say(summary_of(migration := guest.migrate(host)))
+            assert migration["state"] == "COMPLETED" and migration["tally"]["pauses_undone"] > 0
+
+
 def main() -> None:
     before = mismatches()
-    for case in (without_precopy, without_p2p, without_migration, with_a_log, slow_to_stop, failing):
+    kinds = (without_precopy, without_p2p, without_migration, with_a_log)
+    for case in (*kinds, slow_to_stop, failing, hanging, under_linux):
         if case.__name__ in sys.argv or len(sys.argv) == 1:
             say(case.__name__)
             case()
