@@ -16,6 +16,8 @@ void wait_until(Context& context, const std::string& what, const std::function<b
 // `repeat` then makes the call again, with its key.
 void await_effect(Context& context, const std::string& what, const std::function<bool()>& settled,
                   const std::function<void()>& repeat);
+// Prints the VMs that those calls made; once they run, unless `no_wait`.
+void show_created(Context& context, const std::vector<v1::CreateVmRequest>& requests, bool no_wait);
 bool is_running(const v1::Vm& vm);
 // It should run, and is not known to.
 bool is_down(const v1::Vm& vm);
@@ -74,6 +76,7 @@ void add_vm_restart_command(CLI::App& vm, Context& context);
 void add_cordon_commands(CLI::App& host, Context& context);
 void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend);
 void add_vm_set_command(CLI::App& vm, Context& context);
+void add_vm_import_command(CLI::App& vm, Context& context);
 // vm write and vm read.
 void add_guest_commands(CLI::App& vm, Context& context);
 // Throws unless that is the cluster that the command is meant for.

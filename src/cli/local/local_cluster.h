@@ -75,6 +75,8 @@ class LocalCluster {
   Access access() const;
   store::EtcdStore::Options store() const;
   const std::filesystem::path& dir() const { return dir_; }
+  // Absent unless the hosts run real guests.
+  std::filesystem::path images() const;
   const std::string& web() const { return web_; }
   // Of every controller.
   std::vector<std::string> web_addresses() const;

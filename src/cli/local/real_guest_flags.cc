@@ -2,16 +2,20 @@
 #include "cli/local/real_guest_flags.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
 #include <CLI/CLI.hpp>
 #include <span>
 
+#include "base/check.h"
 #include "cli/error.h"
 #include "hypervisor/backends.h"
+#include "qemu/settings/changes.h"
 #include "qemu/settings/images.h"
 #include "qemu/settings/settings.h"
+#include "settings/flags.h"
 
 namespace baton::cli {
 namespace {
@@ -72,18 +76,7 @@ void add_smbios(v1::QemuSettings& settings, const std::string& text) {
 }
 
 void add_nic(v1::QemuSettings& settings, const std::string& text) {
-  const std::vector<std::string> parts = absl::StrSplit(text, ',');
-  v1::QemuNic& nic = *settings.add_nics();
-  nic.set_bridge(parts.front());
-  for (absl::string_view option : std::span(parts).subspan(1)) {
-    if (absl::ConsumePrefix(&option, "mac=")) {
-      nic.set_mac(std::string(option));
-    } else if (uint32_t bus = 0; absl::ConsumePrefix(&option, "pci-bus=") && absl::SimpleAtoi(option, &bus)) {
-      nic.set_pci_bus(bus);
-    } else {
-      throw CLI::ValidationError("--nic", "give BRIDGE, and after commas mac=MAC or pci-bus=N");
-    }
-  }
+  *settings.add_nics() = parse_nic("--nic", text);
 }
 
 void add_vfio(v1::QemuSettings& settings, const std::string& text) {
@@ -120,7 +113,9 @@ void add_real_guest_flags(CLI::App& create, v1::VmSpec& spec) {
   add_each("--disk", "IMAGE[,OPTION]...", add_disk,
            "In the hosts' folder of images. It boots from the first. Options:\n"
            "readonly base=IMAGE scsi cdrom serial=TEXT writethrough");
-  add_each("--nic", "BRIDGE[,mac=MAC]", add_nic, "A virtio NIC. May be repeated, as may --disk");
+  add_each("--nic", "BRIDGE[,OPTION]...", add_nic,
+           "A virtio NIC. May be repeated, as may --disk. Options:\n"
+           "mac=MAC vlan=ID trunk=ID+ID queues=N vhost pci-bus=N");
   add_each("--vfio", "MODEL[=COUNT]", add_vfio, "Real devices of its host's");
   const auto set_vcpus = [&spec](uint32_t vcpus) { spec.mutable_qemu()->set_vcpus(vcpus); };
   create.add_option_function<uint32_t>("--vcpus", set_vcpus, "Default 1")
@@ -145,6 +140,65 @@ void add_real_guest_flags(CLI::App& create, v1::VmSpec& spec) {
           "--compare-memory", [&spec] { spec.mutable_qemu()->set_compare_memory(true); },
           "Compare all memory in each pause, which lengthens it")
       ->group(kGroup);
+}
+
+v1::QemuNic parse_nic(const std::string& flag, const std::string& text) {
+  const auto number = [&](absl::string_view digits) {
+    if (uint32_t value = 0; absl::SimpleAtoi(digits, &value) && value > 0) return value;
+    throw CLI::ValidationError(flag, "'" + std::string(digits) + "' in " + text + " is not a number above 0");
+  };
+  const std::vector<std::string> parts = absl::StrSplit(text, ',');
+  v1::QemuNic nic;
+  nic.set_bridge(parts.front());
+  std::set<std::string> given;
+  for (const std::string& part : std::span(parts).subspan(1)) {
+    const auto [key, value] = std::pair<std::string, std::string>(absl::StrSplit(part, absl::MaxSplits('=', 1)));
+    if (!given.insert(key).second) throw CLI::ValidationError(flag, key + " is given twice in " + text);
+    if (key == "mac") {
+      nic.set_mac(value);
+    } else if (key == "vlan") {
+      nic.set_vlan(number(value));
+    } else if (key == "trunk") {
+      for (const absl::string_view vlan : absl::StrSplit(value, '+')) nic.add_trunk(number(vlan));
+    } else if (key == "queues") {
+      nic.set_queues(number(value));
+    } else if (key == "pci-bus") {
+      nic.set_pci_bus(number(value));
+    } else if (part == "vhost") {
+      nic.set_vhost(true);
+    } else {
+      throw CLI::ValidationError(
+          flag, "'" + part + "' is none of mac=MAC, vlan=ID, trunk=ID+ID, queues=N, vhost and pci-bus=N");
+    }
+  }
+  return nic;
+}
+
+void add_flags_to_change_a_guest(CLI::App& command, v1::VmSpec& spec) {
+  add_real_guest_flags(command, spec);
+  settings::add_size(
+      command, "--memory", [&spec](Bytes size) { spec.set_memory_bytes(size.count()); }, "Its memory")
+      ->group(kGroup);
+}
+
+std::set<std::string> fields_set_by(const std::string& flag) {
+  static const std::map<std::string, std::set<std::string>> kNamedOtherwise = {
+      {"memory", {"memory_bytes"}}, {"disk", {"disks"}},           {"nic", {"nics"}},
+      {"append", {"command_line"}}, {"machine", {"machine_type"}}, {"cpu", {"cpu_model", "cpu_flags"}}};
+  if (const auto known = kNamedOtherwise.find(flag); known != kNamedOtherwise.end()) return known->second;
+  const std::string field = absl::StrReplaceAll(flag, {{"-", "_"}});
+  return qemu::is_changeable(field) ? std::set{field} : std::set<std::string>{};
+}
+
+std::set<std::string> fields_given_to(const CLI::App& command) {
+  std::set<std::string> fields;
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->get_group() != kGroup) continue;
+    std::set<std::string> its_fields = fields_set_by(option->get_single_name());
+    BATON_CHECK(!its_fields.empty());
+    if (option->count() > 0) fields.merge(its_fields);
+  }
+  return fields;
 }
 
 void complete_real_guest(VmGroup& group) {

@@ -22,8 +22,9 @@ absl::Status reserve_mac_addresses(store::Transaction& transaction, const cluste
     if (std::ranges::count(addresses, address) > 1) {
       return absl::InvalidArgumentError(fmt::format("two NICs have the MAC address {}; give each its own", address));
     }
-    if (const Names& holders = fleet.vms_with_address(address); !holders.empty()) {
-      return refused("VM {} has the MAC address {}; choose another, or delete that VM", *holders.begin(), address);
+    for (const std::string& holder : fleet.vms_with_address(address)) {
+      if (holder != vm.name())
+        return refused("VM {} has the MAC address {}; choose another, or delete that VM", holder, address);
     }
     topics.insert(fmt::format("{}mac-{}", keys::kTopic, XXH3_64bits(address.data(), address.size()) % kAddressKeys));
   }

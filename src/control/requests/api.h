@@ -78,6 +78,7 @@ class Api {
   void set_vm_policy(const Caller& caller, v1::SetVmPolicyRequest request, Reply<v1::Vm> reply);
   void delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply);
   void stop_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply);
+  void set_vm_spec(const Caller& caller, v1::SetVmSpecRequest request, Reply<v1::Vm> reply);
   void start_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply);
   void open_console(const Caller& caller, v1::ChangeRequest request, Reply<v1::ConsoleSession> reply);
   void use_console(const Caller& caller, v1::UseConsoleRequest request, Reply<v1::UseConsoleResponse> reply);
