@@ -38,7 +38,7 @@ The cost is that Baton must keep QEMU's orders itself. They were read in QEMU 10
 | The prediction uses the shortest change of state so far, and this migration's undone pauses | The longest, or the latest | One slow moment would refuse the guest for good, since only a pause measures again |
 | A guest's devices are stopped and started once before it boots | Knowing nothing until the first pause | A device with no precopy has no other change of state to time |
 | The guest's memory is shared, and allocated in huge pages before QEMU starts | Private memory, as at first | Pages go from shared memory, and pinned ones cannot be joined later. A destination is given 2 s a GB for that |
-| A kernel that cannot report regrowth is refused | Treating its dirty bytes as initial | A busy device would never have opened the gate |
+| Under a kernel that cannot report regrowth, a device never enters precopy | Refusing it, as at first; or treating its dirty bytes as initial | That is nearly every kernel in service. And a busy device would never have opened the gate |
 
 ## What went wrong
 

@@ -51,12 +51,10 @@ std::string why_vfio_cannot_move(const v1::VmSpec& spec, bool a_device_has_sever
 std::string why_drivers_cannot_move(std::span<const v1::VfioMigration> devices) {
   using Offer = v1::VfioMigration;
   const auto all = [&](auto has) { return std::ranges::all_of(devices, has); };
-  if (!all(&Offer::stop_copy)) return "its VFIO devices have a driver that cannot save their state";
+  if (!all(&Offer::stop_copy))
+    return "its VFIO devices have a driver that cannot save their state, or say how large it is";
   if (devices.size() > 1 && !all(&Offer::p2p))
     return "its VFIO devices lack P2P, so one could lose another's DMA as they stop; such a guest can move with one";
-  if (!all([](const Offer& device) { return device.reports_regrowth() || !device.precopy(); }))
-    return "its host's kernel cannot say when VFIO devices regrow, so a pause could wait for a load; it needs "
-           "PRECOPY_INFOv2";
   // QEMU uses the devices' own logs only if each has one.
   if (!all(&Offer::logs_dma) && !all(&Offer::mediated))
     return "its VFIO devices keep no log of their DMA, so all of its memory would have to go in the pause";

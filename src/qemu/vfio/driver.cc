@@ -14,6 +14,9 @@ class KernelDriver final : public Driver {
   KernelDriver(Descriptor function, bool mediated) : function_(std::move(function)) {
     FeatureCall<uint64_t> flags{.flags = VFIO_DEVICE_FEATURE_GET | VFIO_DEVICE_FEATURE_MIGRATION};
     if (!succeeds(flags) || (flags.data & VFIO_MIGRATION_STOP_COPY) == 0) return;
+    // Before Linux 6.2 no pause could be predicted.
+    FeatureCall<uint64_t> size{.flags = VFIO_DEVICE_FEATURE_PROBE | VFIO_DEVICE_FEATURE_GET | kStopCopySizeFeature};
+    if (!succeeds(size)) return;
     abilities_.set_stop_copy(true);
     abilities_.set_p2p((flags.data & VFIO_MIGRATION_P2P) != 0);
     abilities_.set_precopy((flags.data & kPrecopyFlag) != 0);

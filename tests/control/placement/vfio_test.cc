@@ -186,7 +186,7 @@ TEST_F(VfioTest, AGuestIsRefusedBeforehandForWhatItsDriversLack) {
       {"p2p: true logs_dma: true", 2, ""},
       {"precopy: true reports_regrowth: true logs_dma: true", 1, ""},
       {"precopy: true reports_regrowth: true logs_dma: true", 2, "lack P2P"},
-      {"precopy: true p2p: true logs_dma: true", 1, "PRECOPY_INFOv2"},
+      {"precopy: true p2p: true logs_dma: true", 1, ""},
       {"p2p: true", 1, "no log of their DMA"},
       {"p2p: true mediated: true", 2, ""},
   };

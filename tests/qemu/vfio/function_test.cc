@@ -124,8 +124,8 @@ TEST_F(VfioFunction, WithoutP2pARegrowthAsItStopsEndsTheAttempt) {
   EXPECT_THAT(device->states, ElementsAre(State::kPrecopy, State::kStopCopy, State::kRunning));
 }
 
-TEST_F(VfioFunction, WithoutPrecopyAllOfItsStateCountsAgainstThePause) {
-  device->abilities.set_precopy(false);
+TEST_F(VfioFunction, WithNoWordOfRegrowthItNeverEntersPrecopyAndAllOfItsStateCountsAgainstThePause) {
+  device->abilities.set_reports_regrowth(false);
   device->initial = kBatch;
   const Estimate estimate = function.begin_saving();
   EXPECT_EQ(estimate.initial_bytes + estimate.dirty_bytes, 0);

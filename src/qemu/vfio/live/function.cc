@@ -21,7 +21,8 @@ constexpr uint64_t kAbsurd = uint64_t{1} << 60;
 State Function::state_for(Activity activity) const {
   if (activity == Activity::kStopped) return saving_ ? State::kStopCopy : State::kStop;
   const bool is_quiet = activity == Activity::kQuiet && driver_->abilities().p2p();
-  if (saving_ && driver_->abilities().precopy()) return is_quiet ? State::kPrecopyP2p : State::kPrecopy;
+  // A kernel that cannot report a regrowth passes it off as dirty bytes. Outside precopy, nothing can regrow.
+  if (saving_ && driver_->abilities().reports_regrowth()) return is_quiet ? State::kPrecopyP2p : State::kPrecopy;
   return is_quiet ? State::kRunningP2p : State::kRunning;
 }
 
