@@ -2,35 +2,37 @@
 
 import errno
 import threading
-import time
 
 import pytest
 from support import faulty_file
 from support.cluster import PATIENCE_S, eventually
 from support.faulty_file import FSYNC, FaultyFile
-from support.real_guests import PATIENT, Guest, fill_with_images, qemu_img
+from support.real_guests import PATIENT, Guest, copying, fill_with_images, qemu_img
 
 WRITE = "dd if=/bin/busybox of=/dev/vda bs=4k seek=1600 count=1 oflag=direct 2>/dev/null"
 both_formats = pytest.mark.parametrize("disk", ["raw", "qcow2"], indirect=True)
 
 
 class FailsOneSync(FaultyFile):
-    """Once it is armed, the next sync for which `is_it()` holds fails, as soon as `may_answer` is set."""
+    """Once it is armed, the next sync fails, as soon as `may_answer` is set. A write waits for `may_write`."""
 
-    is_it, error, write_s = None, errno.EIO, 0
+    is_armed, error = False, errno.EIO
 
     def __init__(self, path):
         super().__init__(path)
-        self.is_failing, self.may_answer = threading.Event(), threading.Event()
+        self.is_failing, self.may_answer, self.is_holding_write, self.may_write = (threading.Event() for _ in range(4))
         self.may_answer.set()
+        self.may_write.set()
 
-    def arm(self, is_it=lambda: True):
-        self.is_it = is_it
+    def arm(self, is_armed=True):
+        self.is_armed = is_armed
 
     def _carry_out(self, operation, arguments):
-        time.sleep(self.write_s if operation == faulty_file.WRITE else 0)
-        if operation == FSYNC and self.is_it and self.is_it():
-            self.is_it = None
+        if operation == faulty_file.WRITE and not self.may_write.is_set():
+            self.is_holding_write.set()
+            self.may_write.wait(PATIENCE_S)
+        if operation == FSYNC and self.is_armed:
+            self.is_armed = False
             self.is_failing.set()
             self.may_answer.wait(PATIENCE_S)
             raise OSError(self.error, "")
@@ -66,20 +68,23 @@ def turn_cache_off(guest, device="vda"):
     assert guest.succeeds(f"echo write through > /sys/block/{device}/cache_type")
 
 
-def arm_for_the_pause(guest, disk):
-    """The guest keeps a write in flight, so that its pause has one to flush. It is paused once its console is silent."""
-    console = guest.console_log()
-
-    def is_paused():
-        size, give_up = console.stat().st_size, time.monotonic() + 3
-        while console.stat().st_size == size and time.monotonic() < give_up:
-            time.sleep(0.01)
-        return console.stat().st_size == size
-
-    disk.write_s = 0.2
-    for step in (WRITE, WRITE, "echo; usleep 100000"):
-        assert guest.succeeds(f"until [ -e /enough ]; do {step}; done & true")
-    disk.arm(is_paused)
+def migrate_into_a_failing(flush, guest, disk):
+    """For the pause's, the disk has only one unsynced write, which stays in flight until flushing ahead is over."""
+    cluster = guest.cluster
+    if flush == "flush ahead":
+        disk.arm()
+        return cluster.json("migrate", "db", *PATIENT, "--no-wait")["name"]
+    # FUSE would keep the destination from opening a file that has a write in flight.
+    with copying(cluster, "db") as migration:
+        assert guest.succeeds(sync_of("vda"))
+        disk.may_write.clear()
+        assert guest.succeeds(f"{WRITE} & true")
+        eventually(disk.is_holding_write.is_set, "the write")
+        disk.arm()
+    eventually(lambda: cluster.json("migration", "show", migration)["progress"]["phase"] == "PHASE_PAUSED", "the pause")
+    assert not disk.is_failing.is_set()
+    disk.may_write.set()
+    return migration
 
 
 def assert_moves(guest):
@@ -89,7 +94,7 @@ def assert_moves(guest):
 
 
 def assert_stays_until_it_has_heard(guest, request=sync_of("vda")):
-    assert guest.succeeds("touch /enough; wait; true")
+    assert guest.succeeds("wait; true")
     refused = guest.cluster.json("migrate", "db", *PATIENT, status=1)
     assert "failed to flush a disk" in refused["failure"]["detail"]
     assert guest.succeeds(sync_of("vdb"))
@@ -101,17 +106,15 @@ def assert_stays_until_it_has_heard(guest, request=sync_of("vda")):
 @both_formats
 @pytest.mark.parametrize("flush", ["pause", "flush ahead"])
 def test_the_guests_next_sync_fails_and_it_moves_only_after_that(guest, disk, flush):
-    arm_for_the_pause(guest, disk) if flush == "pause" else disk.arm()
-    guest.cluster.run("migrate", "db", *PATIENT, status=1)
-    assert disk.is_failing.is_set()
+    ended = guest.cluster.await_state("migration", migrate_into_a_failing(flush, guest, disk), "FAILED", "COMPLETED")
+    assert (disk.is_failing.is_set(), ended["state"]) == (True, "FAILED")
     assert_stays_until_it_has_heard(guest)
 
 
 @pytest.mark.parametrize("flush", ["pause", "flush ahead"])
 def test_a_flush_that_fails_after_its_migration_was_cancelled_is_passed_on(guest, disk, flush):
     disk.may_answer.clear()
-    arm_for_the_pause(guest, disk) if flush == "pause" else disk.arm()
-    migration = guest.cluster.json("migrate", "db", *PATIENT, "--no-wait")["name"]
+    migration = migrate_into_a_failing(flush, guest, disk)
     eventually(disk.is_failing.is_set, "the flush")
     guest.cluster.run("migration", "cancel", migration, "--no-wait")
     if flush == "flush ahead":
@@ -148,7 +151,7 @@ def test_a_passing_error_does_not_harm_a_guest_whose_cache_is_off(guest, disk):
     assert guest.succeeds(WRITE)
     disk.arm()
     assert_moves(guest)
-    disk.arm(None)
+    disk.arm(False)
     assert guest.succeeds(WRITE)
 
 

@@ -1,6 +1,5 @@
 """What a cloud image finds of its machine is the same after a move and after a restart elsewhere."""
 
-import contextlib
 import re
 import shutil
 import time
@@ -9,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from support.cluster import eventually
-from support.real_guests import PATIENT, Guest, fill_with_images, own_network, qemu_img
+from support.real_guests import PATIENT, Guest, copying, fill_with_images, own_network, qemu_img
 from support.releases import LAST_RELEASE, needs_release, programs_of
 from support.upgrade import command_line_of, upgrade_control_plane, upgrade_host
 
@@ -36,19 +35,6 @@ def restart_elsewhere(cluster, vm):
     cluster.run("vm", "stop", vm, "--force")
     cluster.run("migrate", vm, *PATIENT)
     cluster.run("vm", "start", vm)
-
-
-@contextlib.contextmanager
-def copying(cluster, vm):
-    """Yields while a migration from host-0 is well into its first pass, and cannot end."""
-    cluster.run("host", "set", "host-0", "--cap", "4Mbit/s")
-    name = cluster.json("migrate", vm, "--no-wait", *PATIENT)["name"]
-    sent = lambda: int(
-        cluster.json("migration", "show", name).get("progress", {}).get("tally", {}).get("sent_bytes", 0)
-    )
-    eventually(lambda: sent() > 2**20, "the copy to be under way")
-    yield name
-    cluster.run("host", "set", "host-0", "--cap", 0)
 
 
 def test_a_guest_keeps_its_identity_its_cpu_and_its_disks(images, start_cluster):

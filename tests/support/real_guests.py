@@ -76,6 +76,19 @@ def held(cluster, vm, to, host, phase, *settings):
             yield migration
 
 
+@contextlib.contextmanager
+def copying(cluster, vm):
+    """Yields while a migration from host-0 is well into its first pass, and cannot end."""
+    cluster.run("host", "set", "host-0", "--cap", "4Mbit/s")
+    name = cluster.json("migrate", vm, "--no-wait", *PATIENT)["name"]
+    sent = lambda: int(
+        cluster.json("migration", "show", name).get("progress", {}).get("tally", {}).get("sent_bytes", 0)
+    )
+    eventually(lambda: sent() > 2**20, "the copy to be under way")
+    yield name
+    cluster.run("host", "set", "host-0", "--cap", 0)
+
+
 def give_test_points(cluster, *hosts):
     (cluster.dir / "points").mkdir()
     for host in hosts:
