@@ -12,6 +12,12 @@ baton_library(baton_cli
 find_package(tomlplusplus REQUIRED)
 target_link_libraries(baton_cli PRIVATE tomlplusplus::tomlplusplus)
 
+find_package(pugixml REQUIRED)
+baton_library(baton_libvirt
+  SOURCES libvirt/disks.cc libvirt/domain.cc libvirt/files.cc libvirt/machine.cc libvirt/nics.cc libvirt/users.cc
+          libvirt/xml.cc
+  USES baton_qemu_probe absl::strings pugixml::pugixml)
+
 baton_program(baton
   SOURCES main.cc
           commands/bandwidth_commands.cc certificate_names.cc commands/cluster_commands.cc commands/completion_command.cc commands/context.cc
@@ -19,9 +25,9 @@ baton_program(baton
           commands/host_commands.cc commands/migration_commands.cc commands/reboot_check.cc commands/record_commands.cc
           commands/label_command.cc commands/revocation_commands.cc commands/storage_commands.cc commands/vm_commands.cc
           fencing/commands.cc fencing/events_command.cc fencing/restart_command.cc
-          commands/real_guests/commands.cc local/real_guest_flags.cc
+          commands/real_guests/commands.cc commands/real_guests/import_command.cc local/real_guest_flags.cc
           commands/policy_commands.cc rollouts/commands.cc rollouts/worker.cc
           commands/zone/commands.cc commands/zone/drains.cc commands/zone/parts.cc commands/zone/routing.cc
           rollouts/across_cells.cc rollouts/crew.cc
-  USES baton_cli baton_qemu_probe baton_settings
+  USES baton_cli baton_libvirt baton_qemu_probe baton_settings
   SIMULATION baton_behaviour_flags)

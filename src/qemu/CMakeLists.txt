@@ -1,14 +1,15 @@
 # Controllers and the command line use this one too.
 baton_library(baton_qemu_settings
-  SOURCES settings/cpu.cc settings/identity.cc settings/images.cc
-          settings/levels.cc settings/settings.cc settings/vfio.cc
+  SOURCES settings/changes.cc settings/cpu.cc settings/identity.cc settings/images.cc
+          settings/levels.cc settings/nics.cc settings/settings.cc settings/vfio.cc
   USES baton_base baton_vm_messages fmt::fmt xxhash)
 
 # An agent asks QEMU what it can do.
+pkg_check_modules(MNL REQUIRED IMPORTED_TARGET GLOBAL libmnl)
 baton_library(baton_qemu_probe
   SOURCES process/confinement.cc machine/image_file.cc process/launch.cc machine/monitor.cc
-          machine/probe.cc network/links.cc process/diverted_syncs.cc
-  USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json)
+          disk/formats.cc machine/probe.cc network/links.cc process/diverted_syncs.cc process/tool.cc
+  USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json PkgConfig::MNL)
 
 # An agent finds its host's real devices, and each guest's process takes some.
 baton_library(baton_vfio
@@ -39,13 +40,13 @@ baton_library(baton_qemu
           sender.cc vm_loop.cc whole_vm.cc
           claims/claim_watch.cc claims/mark_raiser.cc
           comparison/incoming_socket.cc comparison/memory_digest.cc comparison/verdict.cc
-          disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/formats.cc disk/sync_relay.cc
+          disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/sync_relay.cc
           hardware/clock_setter.cc hardware/pci.cc machine/disk_devices.cc unsent_state.cc
           machine/command_line.cc machine/disks.cc machine/halt_watch.cc
           machine/heard_errors.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
           console/console.cc console/serial_line.cc
-          shim/shim_link.cc
+          network/linux_bridge.cc network/open_vswitch.cc shim/shim_link.cc
   USES baton_qemu_pages baton_log baton_messages baton_qemu_probe baton_storage_folder baton_vfio_live xxhash
        protobuf::libprotobuf)
 add_dependencies(baton_qemu baton_shim)
