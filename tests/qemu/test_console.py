@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import signal
 import subprocess
 
 import pytest
@@ -113,6 +114,18 @@ def test_a_guest_that_floods_a_session_which_does_not_read_runs_and_moves(cluste
     cluster.run("migrate", "db", *PATIENT)
     moved = api.UseConsole(session=session, stream=first.stream)
     assert moved.stream == first.stream and moved.output_offset > 0 and len(moved.output) == 4096
+
+
+def test_a_session_ends_well_if_its_guest_is_deleted_and_another_takes_the_name(cluster, tmp_path):
+    Guest(cluster, "db").stat()
+    with attached(cluster, tmp_path / "session") as session:
+        session.type("echo ready $((6 * 7))\n")
+        session.await_text("ready 42")
+        session.process.send_signal(signal.SIGSTOP)
+        cluster.run("vm", "delete", "db")
+        Guest(cluster, "db").stat()
+        session.process.send_signal(signal.SIGCONT)
+        assert session.process.wait(120) == 0, session.screen()
 
 
 @needs_release(LAST_RELEASE)

@@ -21,7 +21,7 @@ absl::StatusOr<const Vm*> vm_of_session(const std::string& session, const Caller
   const Receipt* receipt = find(fleet.receipts(), session);
   if (!receipt || receipt->record.entry().call() != kOpenConsole || receipt->record.refusal_code() != 0 ||
       receipt->record.entry().caller() != caller.value) {
-    return absl::NotFoundError("you have no such session, or it has expired; open the console again");
+    return refused("you have no such session, or it has expired or was lost in a restore; open the console again");
   }
   if (const Vm* vm = vm_of(receipt->record, 0, fleet)) return vm;
   return absl::NotFoundError(fmt::format("VM {} has been deleted", receipt->record.names(0)));
@@ -38,7 +38,7 @@ void Api::open_console(const Caller& caller, v1::ChangeRequest request, Reply<v1
       [this, request] { return plan_opening(parts_.context, request); }, [session](const auto&) { return session; });
 }
 
-// An open session goes on while the store is away.
+// An open session needs no read of the store. NOT_FOUND says that its VM has been deleted, and nothing else.
 void Api::use_console(const Caller& caller, v1::UseConsoleRequest request, Reply<v1::UseConsoleResponse> reply) {
   if (request.session().empty()) return reply(absl::InvalidArgumentError("give the session that OpenConsole returned"));
   // The caller's certificate may be revoked while a read waits.

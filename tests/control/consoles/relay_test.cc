@@ -54,7 +54,7 @@ TEST_F(ConsoleTest, ACallThatWaitsFollowsTheGuest) {
 
 TEST_F(ConsoleTest, ASessionIsItsOpenersAndReachesNoLaterVmOfThatName) {
   caller = Caller{"operator:bob"};
-  EXPECT_THAT(use(), Fails(StatusCode::kNotFound));
+  EXPECT_THAT(use(), Fails(StatusCode::kFailedPrecondition));
   caller = kCaller;
   const std::string old_etag = etag_of_vm("db");
   call(&Api::delete_vm, named("db")).value();
@@ -68,7 +68,7 @@ TEST_F(ConsoleTest, ASessionIsItsOpenersAndReachesNoLaterVmOfThatName) {
 TEST_F(ConsoleTest, TheKeyOfAnotherCallIsNoSession) {
   call(&Api::stop_vm, named("db") + etag_of_vm("db") + "idempotency_key: 'stop'").value();
   session = "stop";
-  EXPECT_THAT(use(), Fails(StatusCode::kNotFound));
+  EXPECT_THAT(use(), Fails(StatusCode::kFailedPrecondition));
 }
 
 TEST_F(ConsoleTest, ItSaysWhenTheAgentIsSilentOrTooOld) {

@@ -136,8 +136,9 @@ void attach_to_console(Context& context, const std::string& vm) {
   try {
     console.attach();
   } catch (const Error& error) {
-    const bool is_refused = error.exit() == Exit::kRefused || error.exit() == Exit::kNotFound;
-    if (!is_refused || !has_ended(context.client(), vm)) throw;
+    // Another VM may have a deleted one's name by now.
+    const bool is_deleted = error.exit() == Exit::kNotFound;
+    if (!is_deleted && (error.exit() != Exit::kRefused || !has_ended(context.client(), vm))) throw;
     fmt::print(stderr, "\n{} has stopped.\n", vm);
   }
 }
