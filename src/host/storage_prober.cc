@@ -92,16 +92,18 @@ void StorageProber::on_inspected(const VmName& vm, const vm::Event& event) {
 void StorageProber::raise_mark(const cluster::StorageProbe& question) {
   // A question is repeated until its answer has arrived.
   if (question.id() == raised_.id()) return answer(raised_, raised_.error());
-  if (question.id() == raising_.id()) return;
+  if (raising_.contains(question.vm()) && raising_.at(question.vm()).id() == question.id()) return;
   vm::Command command;
   command.set_raise_mark(question.mark());
   if (!ask_process_(VmName{question.vm()}, std::move(command))) return answer(question, "the VM does not run here");
-  raising_ = question;
+  if (raising_.size() == kMostInspections) raising_.clear();
+  raising_[question.vm()] = question;
 }
 
 void StorageProber::on_mark_raised(const VmName& vm, uint64_t mark) {
-  if (!vm.is(raising_.vm())) return;
-  raised_ = std::exchange(raising_, {});
+  auto awaited = raising_.extract(vm.value);
+  if (!awaited) return;
+  raised_ = std::move(awaited.mapped());
   raised_.set_mark(mark);
   if (mark == 0) raised_.set_error("the VM's process could not raise the mark");
   answer(raised_, raised_.error());

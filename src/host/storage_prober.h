@@ -36,8 +36,8 @@ class StorageProber {
   std::set<std::string> reading_;
   // By VM: the question that awaits its process, and how often it has come.
   std::map<std::string, std::pair<cluster::StorageProbe, int>> inspecting_;
-  // The latest such question, and answer. A controller asks one guest of a storage at a time.
-  cluster::StorageProbe raising_;
+  // By VM, the latest such question; and the latest answer of all.
+  std::map<std::string, cluster::StorageProbe> raising_;
   cluster::StorageProbe raised_;
   Lifetime lifetime_;
 };

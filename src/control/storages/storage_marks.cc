@@ -1,4 +1,4 @@
-// One guest is asked for as long as it answers, so a storage that hangs holds up threads of few processes.
+// One guest is asked for as long as it answers. Processes of 0.3.0 never do, so after that ever more are asked at once.
 #include "control/storages/storage_marks.h"
 
 #include <absl/strings/numbers.h>
@@ -11,7 +11,8 @@ namespace {
 
 // A copy passes for the original only if it was made within about this time of the last raise.
 constexpr Duration kRaiseEvery = 2s;
-constexpr Duration kWaitForEachGuest = 10s;
+constexpr size_t kGrowthOfSearch = 16;
+constexpr size_t kMostAsked = 256;
 
 // Empty unless it is a real guest that runs with a disk that it may write.
 std::string storage_written_by(const Vm& vm) {
@@ -55,42 +56,54 @@ void StorageMarks::list(const std::string& vm, const std::string& storage) {
   }
   if (storage.empty()) return;
   storage_by_writer_[vm] = storage;
-  Pool& pool = pools_[storage];
-  pool.newcomer = vm;
-  pool.writers.insert(vm);
+  pools_[storage].writers.insert(vm);
   alarm_.ring_within(kRaiseEvery);
 }
 
 void StorageMarks::ask_all() {
   std::erase_if(pools_, [](const auto& entry) { return entry.second.writers.empty(); });
-  for (auto& [storage, pool] : pools_) membership_.planning() ? ask(storage, pool) : pool.probe.reset();
+  for (auto& [storage, pool] : pools_) membership_.planning() ? ask(storage, pool) : pool.probes.clear();
   if (!pools_.empty()) alarm_.ring_within(kRaiseEvery);
 }
 
-void StorageMarks::ask(const std::string& storage, Pool& pool) {
-  const cluster::StorageProbe last = pool.probe ? pool.probe->message : cluster::StorageProbe{};
-  const bool is_there = pool.writers.contains(last.vm()) && context_.fleet.vm(last.vm())->owner->name == last.host();
-  if (is_there && !pool.probe->answered && context_.now() < pool.probe->asked_at + kWaitForEachGuest) return;
-
-  auto writer = pool.writers.find(last.vm());
-  if (!is_there || !pool.probe->answered || !last.error().empty()) {
-    writer = pool.writers.find(std::exchange(pool.newcomer, ""));
-    if (writer == pool.writers.end()) writer = pool.writers.upper_bound(last.vm());
-    if (writer == pool.writers.end()) writer = pool.writers.begin();
+Names StorageMarks::next_to_ask(Pool& pool) const {
+  for (const auto& probe : pool.probes) {
+    const cluster::StorageProbe& answer = probe->message;
+    if (probe->answered && answer.error().empty() && pool.writers.contains(answer.vm())) return {answer.vm()};
   }
-  cluster::StorageProbe question;
-  question.set_host(context_.fleet.vm(*writer)->owner->name);
-  question.set_vm(*writer);
-  question.set_mark(mark_of(storage));
-  pool.probe = probes_.ask(std::move(question), [this, storage] { record(storage); });
+  Names next;
+  const size_t count = std::clamp<size_t>(kGrowthOfSearch * pool.probes.size(), 1, kMostAsked);
+  while (next.size() < std::min(count, pool.writers.size())) {
+    const auto writer = pool.writers.upper_bound(pool.searched_to);
+    next.insert(pool.searched_to = writer == pool.writers.end() ? *pool.writers.begin() : *writer);
+  }
+  return next;
+}
+
+// A raise that outlasts its round answers the next question to that guest.
+void StorageMarks::ask(const std::string& storage, Pool& pool) {
+  const Names writers = next_to_ask(pool);
+  pool.probes.clear();
+  pool.written = 0;
+  for (const std::string& writer : writers) {
+    cluster::StorageProbe question;
+    question.set_host(context_.fleet.vm(writer)->owner->name);
+    question.set_vm(writer);
+    question.set_mark(mark_of(storage));
+    pool.probes.push_back(probes_.ask(std::move(question), [this, storage] { record(storage); }));
+  }
 }
 
 // If the write fails, the next raise makes up for it.
 void StorageMarks::record(const std::string& storage) {
-  const Pool* pool = find(pools_, storage);
-  const uint64_t mark = pool && pool->probe ? pool->probe->message.mark() : 0;
+  const auto found = pools_.find(storage);
+  if (found == pools_.end()) return;
+  Pool& pool = found->second;
+  uint64_t mark = 0;
+  for (const auto& probe : pool.probes) mark = std::max(mark, probe->message.mark());
   const Recorded recorded = recorded_[storage];
-  if (mark <= recorded.mark || mark > storage::kHighestMark) return;
+  if (mark <= std::max(recorded.mark, pool.written) || mark > storage::kHighestMark) return;
+  pool.written = mark;
   const std::string key = keys::kStorageMark + storage;
   store::Transaction transaction{.conditions = {{.key = key, .revision = recorded.revision}}};
   transaction.puts.push_back({key, std::to_string(mark)});

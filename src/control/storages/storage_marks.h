@@ -26,15 +26,19 @@ class StorageMarks : public Fleet::Listener {
   struct Pool {
     // The guests that write to its disks now.
     Names writers;
-    // The last of them to start or arrive, until it has been asked. Processes of 0.3.0 do not answer, and it is none.
-    std::string newcomer;
-    std::shared_ptr<const StorageProbes::Probe> probe;
+    // The last of them that a search has asked.
+    std::string searched_to;
+    // The highest mark that this round has tried to record.
+    uint64_t written = 0;
+    // This round's questions.
+    std::vector<std::shared_ptr<const StorageProbes::Probe>> probes;
   };
 
   // An empty `storage` takes it off the list.
   void list(const std::string& vm, const std::string& storage);
   void ask_all();
   void ask(const std::string& storage, Pool& pool);
+  Names next_to_ask(Pool& pool) const;
   void record(const std::string& storage);
 
   Context& context_;

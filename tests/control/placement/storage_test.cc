@@ -1,4 +1,5 @@
 // A VM stays on its storage, and a host keeps its storage while its VMs need that.
+#include "control/state/keys.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {
@@ -33,6 +34,29 @@ TEST_F(StorageTest, AFencedHostsVmWaitsForAHostThatIsKnownToHaveItsStorage) {
   EXPECT_THAT(call(&Api::get_vm, named("db"))->waiting_for(), HasSubstr("must stay on storage first"));
   finds("b", "id: 'first'");
   EXPECT_EQ(record("db").owner(), "b");
+}
+
+TEST_F(StorageTest, ItsMarkSoonRisesAgainThoughFewOfItsGuestsCanRaiseIt) {
+  add_host("c", {.slots = 100, .backends = {"qemu"}});
+  for (const char* feature : {"machine:pc-q35-10.0", "cpu:qemu64"}) host("c").spec.add_features(feature);
+  host("c").restart();
+  wait(3s);
+  finds("c", "id: 'first'");
+  for (int i = 10; i < 70; ++i) {
+    const std::string disk = fmt::format("qemu {{ disks {{ image: '{}.raw' }} }}", i);
+    add_vm(fmt::format("guest-{}", i), "c", parse<v1::VmSpec>("backend: 'qemu' memory_bytes: 67108864 " + disk));
+    host("c").change(fmt::format("guest-{}", i), cluster::Change::STARTED);
+  }
+  const auto mark = [this] {
+    const auto entry = store.entries().find(keys::kStorageMark + "first");
+    return entry == store.entries().end() ? 0 : std::stoi(entry->second.value);
+  };
+  for (const char* able : {"guest-50", "guest-20", "guest-65"}) {
+    host("c").raise_marks = {able};
+    const int before = mark();
+    wait(9s);
+    EXPECT_GT(mark(), before) << able;
+  }
 }
 
 TEST_F(StorageTest, AHostThatHasRestartedIsNotTakenToHaveTheStorageThatItHad) {
