@@ -87,7 +87,7 @@ void Sender::on_wake() {
   if (has_begun_ && std::exchange(owes_cancel_, false)) machine_.monitor().post({.name = "migrate_cancel"});
   if (!machine_.has_migration_ended()) return;
   machine_.shim().withdraw();
-  if (!socket_) mode_ = Mode::kIdle;
+  if (!socket_ && machine_.has_cleaned_up()) mode_ = Mode::kIdle;
 }
 
 void Sender::follow_pages() {

@@ -385,6 +385,15 @@ void Machine::continue_migration() {
       {.name = "migrate-continue", .arguments = {{"state", "pre-switchover"}}, .on_error = [](const std::string&) {}});
 }
 
+// A migration can be yanked from its beginning until the last step of its cleanup.
+bool Machine::has_cleaned_up() {
+  const auto on_return = [this](const nlohmann::json& instances) {
+    owes_cleanup_ = std::ranges::any_of(instances, [](const auto& each) { return each.at("type") == "migration"; });
+  };
+  if (owes_cleanup_ && monitor_.idle()) monitor_.post({.name = "query-yank", .on_return = on_return});
+  return !owes_cleanup_;
+}
+
 bool Machine::is_parked() const {
   bool readable = false;
   std::error_code error;
@@ -399,6 +408,7 @@ bool Machine::is_parked() const {
 
 void Machine::on_event(const std::string& name, const nlohmann::json& data) {
   if (name == "MIGRATION") migration_ = data.at("status");
+  if (name == "MIGRATION") owes_cleanup_ = migration_ == "failed";
   if (name == "MIGRATION" && has_migration_ended()) zeros_.set_reading(false);
   if (name == "SHUTDOWN") powered_off_ = data.at("guest");
   if (name == "BLOCK_IMAGE_CORRUPTED") has_corrupt_disk_ |= data.value("fatal", false);

@@ -99,6 +99,9 @@ class Machine {
   bool has_migration_ended() const {
     return migration_ == "completed" || migration_ == "cancelled" || migration_ == "failed";
   }
+  // QEMU reports a failure before its migration's thread has ended, and would begin the next beside that. Until this is
+  // true, each call asks it again.
+  bool has_cleaned_up();
   // How often it has read the dirty log since then, and when it last did. Each time begins a pass over the memory.
   uint64_t passes() const { return passes_; }
   Time pass_began() const { return pass_began_; }
@@ -171,6 +174,7 @@ class Machine {
   Time guest_announces_at_ = kNever;
   bool powered_off_ = false;
   bool has_corrupt_disk_ = false;
+  bool owes_cleanup_ = false;
   bool hurried_ = false;
   // The line that QEMU is writing to its standard error.
   std::string error_line_;
