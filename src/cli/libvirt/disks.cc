@@ -1,5 +1,8 @@
 // A domain's disks, in the order in which the guest finds them.
+#include <fmt/core.h>
+
 #include "cli/libvirt/reading.h"
+#include "qemu/settings/images.h"
 
 namespace baton::cli::libvirt {
 namespace {
@@ -56,6 +59,18 @@ void read_bus(Reading& reading, Element element, v1::QemuDisk& disk) {
   reading.lose(element, "target/@bus", "it moves to virtio-scsi, for which the guest needs a driver");
 }
 
+// Baton numbers its SCSI disks from 0, with no gap. A disk's names in /dev/disk follow from that number.
+void read_scsi_address(Reading& reading, Element element) {
+  const auto unit = std::ranges::count_if(reading.settings().disks(), qemu::is_on_scsi) - 1;
+  const bool is_kept =
+      Xml::has(element, fmt::format("address[@unit={} and not(@*[name()!='type' and name()!='unit'] != 0)] or "
+                                    "(not(address) and target/@dev='sd{}')",
+                                    unit, static_cast<char>('a' + unit)));
+  if (is_kept || !Xml::has(element, "target/@bus='scsi'")) return;
+  reading.lose(element.child("target"),
+               fmt::format("it becomes SCSI unit {}, so its names in /dev/disk may lead to another disk", unit));
+}
+
 void read_disk(Reading& reading, Element element) {
   Xml& xml = reading.xml;
   v1::QemuDisk& disk = *reading.settings().add_disks();
@@ -63,6 +78,7 @@ void read_disk(Reading& reading, Element element) {
   disk.set_serial(xml.take(element, "serial"));
   disk.set_write_through(!xml.take(element, "driver/@cache[.='writethrough' or .='directsync']").empty());
   read_bus(reading, element, disk);
+  read_scsi_address(reading, element);
   xml.take_all(element,
                "@type | source/@index | driver/@name[.='qemu'] | driver/@io | driver/@discard[.='unmap'] | "
                "driver/@cache[.='none' or .='writeback' or .='default']");

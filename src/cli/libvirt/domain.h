@@ -32,6 +32,7 @@ struct Domain {
   std::map<std::string, DiskFile> disk_files;
   // libvirt copies this when it first starts a domain whose UEFI variables do not exist.
   std::string variables_template;
+  Part variables;
   // The operator may accept these.
   std::vector<Finding> losses;
   // Nobody can accept these: the guest would lack its data, or be on the wrong network.

@@ -91,7 +91,12 @@ Files::Files(const fs::path& folder, Domain& domain) : folder_(fs::canonical(fol
   add(*settings.mutable_uefi()->mutable_firmware(), Use::kShared);
   std::string& variables = *settings.mutable_uefi()->mutable_variables();
   const bool has_never_run = !is_taken(variables) && !domain.variables_template.empty();
-  if (has_never_run) variables = domain.variables_template;
+  if (has_never_run) {
+    // It may have run on another machine.
+    domain.losses.push_back(
+        {domain.variables, variables + " is not on this machine, so the guest gets UEFI's default variables"});
+    variables = domain.variables_template;
+  }
   add(variables, has_never_run ? Use::kRead : Use::kWritten, /*may_stay=*/!has_never_run);
 }
 

@@ -73,6 +73,7 @@ void read_firmware(Reading& reading, Element os) {
   uefi.set_firmware(xml.take(os, "loader"));
   uefi.set_variables(xml.take(os, Xml::has(os, "nvram/source") ? "nvram/source/@file" : "nvram"));
   uefi.set_secure(xml.take(os, "loader/@secure") == "yes");
+  reading.domain.variables = xml.part(os.child("nvram"));
   reading.domain.variables_template = xml.take(os, "nvram/@template");
   if (uefi.secure()) xml.take_all(xml.root(), "features/smm/@state[.='on']");
 }

@@ -33,6 +33,8 @@ std::set<std::string> features_common_to_pool(const Host& host, const Fleet& fle
 void complete_guest(v1::VmSpec& spec, const Host& host, const Fleet& fleet) {
   if (!spec.has_qemu()) return;
   v1::QemuSettings& settings = *spec.mutable_qemu();
+  if (settings.cpu_model().empty() && offers(host, qemu::cpu_model_feature(qemu::kCpuModelOfNewGuests)))
+    settings.set_cpu_model(qemu::kCpuModelOfNewGuests);
   if (settings.cpu_model() == qemu::kBestCpuModel)
     settings.set_cpu_model(qemu::best_cpu_model(features_common_to_pool(host, fleet)));
   qemu::mark_machine_type(settings);
@@ -43,8 +45,6 @@ void complete_new_guest(v1::VmSpec& spec, const Host& host, const Fleet& fleet) 
   v1::QemuSettings& settings = *spec.mutable_qemu();
   if (offers(host, qemu::hardware_feature(qemu::kHardwareVersion)))
     settings.set_hardware_version(qemu::kHardwareVersion);
-  if (settings.cpu_model().empty() && offers(host, qemu::cpu_model_feature(qemu::kCpuModelOfNewGuests)))
-    settings.set_cpu_model(qemu::kCpuModelOfNewGuests);
   complete_guest(spec, host, fleet);
 }
 

@@ -5,8 +5,8 @@
 
 namespace baton::control {
 
-// For a spec that an operator has given or changed, of a guest on that host: chooses the CPU if it asks for the best,
-// and marks the machine type.
+// For a spec that an operator has given or changed, of a guest on that host: chooses the CPU if it names none or the
+// best, and marks the machine type.
 void complete_guest(v1::VmSpec& spec, const Host& host, const Fleet& fleet);
 // The same, and the newest defaults that its first host offers.
 void complete_new_guest(v1::VmSpec& spec, const Host& host, const Fleet& fleet);

@@ -20,6 +20,8 @@ v1::VmSpec with_changes(v1::VmSpec spec, v1::VmSpec given, const std::set<std::s
     if (nic.pci_bus() == 0) nic.set_pci_bus(spec.qemu().nics(place).pci_bus());
     if (nic.mac().empty()) nic.set_mac(spec.qemu().nics(place).mac());
   }
+  if (!given.qemu().smbios().empty())
+    given.mutable_qemu()->mutable_smbios()->insert(spec.qemu().smbios().begin(), spec.qemu().smbios().end());
   std::vector<const google::protobuf::FieldDescriptor*> swapped;
   for (const std::string& field : fields) {
     BATON_CHECK(is_changeable(field));

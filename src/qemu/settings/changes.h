@@ -12,7 +12,8 @@ namespace baton::qemu {
 bool is_changeable(const std::string& field);
 
 // `spec`, with those fields as `given` has them. Each must be changeable. A NIC that is given no MAC address or PCI bus
-// keeps that of the NIC in its place, since the guest knows it by those.
+// keeps that of the NIC in its place, since the guest knows it by those. Some SMBIOS strings leave the others as they
+// are.
 v1::VmSpec with_changes(v1::VmSpec spec, v1::VmSpec given, const std::set<std::string>& fields);
 
 }  // namespace baton::qemu

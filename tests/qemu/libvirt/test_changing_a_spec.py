@@ -26,6 +26,16 @@ def stopped(cluster, name, *flags):
     return guest
 
 
+def test_a_change_keeps_other_smbios_strings_and_gives_a_cpu_with_no_model_that_of_a_new_guest(cluster):
+    guest = stopped(cluster, "web", "--smbios", "serial=S1", "--smbios", "sku=A")
+    cluster.run("vm", "set", "web", "--smbios", "sku=B", "--cpu", ",+aes")
+    settings = guest.shown()["spec"]["qemu"]
+    assert (settings["smbios"], settings["cpu_model"]) == ({"serial": "S1", "sku": "B"}, "Nehalem")
+    cluster.run("vm", "set", "web", "--clear", "smbios,cpu")
+    settings = guest.shown()["spec"]["qemu"]
+    assert not settings.get("smbios") and settings["cpu_model"] == "Nehalem"
+
+
 def test_a_guest_boots_as_changed_and_keeps_its_policy_and_the_rest_of_its_spec(cluster, tmp_path):
     qemu_img("create", "-f", "raw", tmp_path / "data.raw", "8M")
     guest = stopped(cluster, "web", "--nic", f"br0,mac={MAC}", "--priority", "7", "--compare-memory")

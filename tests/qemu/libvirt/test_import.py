@@ -108,6 +108,7 @@ def test_a_domain_as_dumpxml_writes_it(site):
         *["clock/timer"] * 3,
         *["devices/disk/address"] * 2,
         "devices/controller",
+        "os/nvram",
     ]
     assert not contents(site.images) and not site.cluster.listing()
 
@@ -284,3 +285,28 @@ def test_no_file_is_replaced_and_a_refusal_leaves_no_copy_behind(site):
     (site.images / "web/web.qcow2").write_text("a deleted VM's data")
     assert "exists already" in run(site, text, status=4).stderr
     assert (site.images / "web/web.qcow2").read_text() == "a deleted VM's data"
+
+
+@pytest.mark.parametrize("addressed", [True, False])
+def test_a_scsi_disk_whose_id_would_name_another_is_a_loss(site, addressed):
+    def losses(*units):
+        disks = "<controller type='scsi' model='virtio-scsi'/>"
+        for unit in units:
+            qemu_img("create", "-f", "qcow2", file := site.folder / f"{unit}.qcow2", "8M")
+            address = f"<address type='drive' controller='0' bus='0' target='0' unit='{unit}'/>" if addressed else ""
+            disks += disk(file, f"sd{'abcd'[unit]}' bus='scsi", more=address)
+        plan = json.loads(run(site, small(site, disks), "--dry-run", "--json", "--accept-losses").stdout)
+        return [loss["meaning"] for loss in plan["losses"]]
+
+    assert losses(0, 1, 2) == []
+    assert ["SCSI unit 1" in losses(0, 2, 3)[0], "SCSI unit 2" in losses(0, 2, 3)[1]] == [True, True]
+
+
+def test_uefi_variables_that_are_not_on_this_machine_are_a_loss(site):
+    ovmf = site.old / "usr/share/OVMF"
+    uefi = f"""<loader type='pflash'>{ovmf}/OVMF_CODE_4M.ms.fd</loader>
+        <nvram template='{ovmf}/OVMF_VARS_4M.ms.fd'>{site.old}/web_VARS.fd</nvram></os>"""
+    text = small(site).replace("</os>", uefi)
+    assert "web_VARS.fd is not on this machine" in run(site, text, "--dry-run", status=4).stdout
+    (site.old / "web_VARS.fd").write_text("entries")
+    run(site, text, "--dry-run")
