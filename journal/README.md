@@ -114,6 +114,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped
 - [full-runs](full-runs.md): each full run of the tests, and what failed in it
 - [the-manual](the-manual.md): which pages there are, and what went beside the code
+- [prior-art](prior-art.md): what QEMU, libvirt, KubeVirt and others do
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)
 
 **The fleet, and its operators**

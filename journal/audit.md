@@ -202,7 +202,7 @@ controller repeatedly, or one member of two. And after a `destroy`, a fault that
 the majority is sound, and is kept. Now an operator replaces what was destroyed, but only once the rest cannot do without it.
 
 That also changes a run that used to fail: destroy one member of three, then kill another. The store waits for every member,
-as [architecture.md](../docs/architecture.md#the-store) says, and the drain ran out its `limit_s`. The service is unchanged: it needs that operator.
+as [src/store/README.md](../src/store/README.md#the-store) says, and the drain ran out its `limit_s`. The service is unchanged: it needs that operator.
 
 ### Names and last slots
 
@@ -272,7 +272,7 @@ has its rule.
 | Restart one store member with only itself in `--members` | It founded a second store, and the controller took that for a rollback |
 | Found a store from two old disks, and then mount the good one | The good copy was deleted for its lower term. Now it is kept, but only until the store has as many entries |
 | Two controllers of one name | Each logged about 3,500 changes of planner in an 18 s trial, and a drain of 0.3 s was said to take 2 ms |
-| Upgrade from d48674e, controllers first | VMs that an old agent started meanwhile had no id, and their writes hung once it was upgraded. Either order loses the bars of old drains, as [install.md](../docs/install.md#upgrading) now says |
+| Upgrade from d48674e, controllers first | VMs that an old agent started meanwhile had no id, and their writes hung once it was upgraded. Either order loses the bars of old drains, as [upgrading.md](../docs/upgrading.md#upgrading) now says |
 
 These held:
 

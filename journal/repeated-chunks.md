@@ -1,7 +1,7 @@
 # Repeated chunks
 
 **The problem.** On short switch queues a pause loses packets, and TCP's timeout is most of its budget. So a stalled chunk
-goes again on a spare channel ([protocol](../docs/protocol.md#repeated-chunks)).
+goes again on a spare channel ([protocol](../docs/protocol-extensions.md#repeated-chunks)).
 Until then each byte was written once. Now two threads may write the same bytes, and one may be late.
 
 **Which copy counts.**

@@ -48,7 +48,7 @@ The simulator had found these in it, and each was mended by another case:
 
 ## The second design: generations
 
-[design.md](../docs/design.md#when-the-records-are-wrong) has the rule. These were the choices within it.
+[claims.md](../docs/claims.md#when-the-records-are-wrong) has the rule. These were the choices within it.
 
 | Question | Chosen | Not chosen, and why |
 | --- | --- | --- |

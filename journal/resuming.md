@@ -29,7 +29,7 @@ arrive. In the simulator, outages of 0.9 to 20 s each cost less than 0.5 s beyon
 **How long to wait.** Nothing says how long an outage will last. Waiting for as long as starting again would cost loses at
 most about twice what the right choice would have. The source makes this choice, and not a controller, because only the two
 hosts may close an armed record. It makes it only when a dial has just failed, so that a VM of a few MiB still survives a
-reset. [design.md](../docs/design.md#resuming-a-transfer) has the rules.
+reset. [convergence.md](../docs/convergence.md#resuming-a-transfer) has the rules.
 
 **Checks.** `tests/spin/resume.pml` has three links of two channels. It fails if a chunk of an old link may land, if a stale
 `Resume` is obeyed, if all or none of the unconfirmed chunks are sent again, or if a request is not repeated. Its first

@@ -1,6 +1,6 @@
 # Runs that sized the control plane, before standby streams
 
-[The manual](../docs/install.md#sizing) has the rules of thumb. These are the earlier runs behind them, against the targets of their time.
+[The manual](../docs/tuning.md#sizing) has the rules of thumb. These are the earlier runs behind them, against the targets of their time.
 
 Measured with [hollow hosts](../workloads/README.md#hollow-hosts): `workloads/fleet.toml`, and the same file scaled down. Four controllers,
 three store members, all the hosts and 50 API clients (500 calls a second) shared one otherwise idle virtual machine of

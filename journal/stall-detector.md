@@ -3,7 +3,7 @@
 **The problem.** At most 0.1% of migrations that can converge with twofold slack may be aborted, and 99% of livelocks
 must be reported as `stalled` within half the deadline. The first detector passed `stalls.toml`. That is eight
 schedules, so I generated thousands (`tests/study`), and it failed both targets.
-[docs/design.md](../docs/design.md#convergence) describes what replaced it.
+[docs/convergence.md](../docs/convergence.md#convergence) describes what replaced it.
 
 ## The schedules and the oracle
 

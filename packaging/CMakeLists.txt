@@ -17,10 +17,13 @@ install(DIRECTORY ../proto/baton/v1 DESTINATION share/baton/proto/baton COMPONEN
 install(DIRECTORY ../docs ../journal ../proto DESTINATION share/doc/baton COMPONENT package EXCLUDE_FROM_ALL
         PATTERN CMakeLists.txt EXCLUDE)
 foreach(file README.md CHANGELOG.md examples/drain.py packaging/alerts.yml workloads/README.md
-             src/control/README.md src/store/member/README.md src/transport/README.md
+             simulation/README.md src/control/README.md src/hypervisor/README.md src/migration/README.md
+             src/qemu/README.md src/security/README.md src/store/README.md src/store/member/README.md
+             src/transport/README.md tests/simulator/README.md tools/bench/README.md
              tools/promise_check/README.md tools/promise_check/promises.md)
   cmake_path(GET file PARENT_PATH folder)
-  install(FILES ../${file} DESTINATION share/doc/baton/${folder} COMPONENT package EXCLUDE_FROM_ALL)
+  # Optional, since baton-core builds from a tree with no simulation/ or tests/.
+  install(FILES ../${file} DESTINATION share/doc/baton/${folder} COMPONENT package EXCLUDE_FROM_ALL OPTIONAL)
 endforeach()
 
 set(CPACK_GENERATOR DEB)

@@ -5,7 +5,8 @@ import re
 from support.links import dead_links
 from workload import REPOSITORY
 
-DOCUMENTS = ("*.md", "docs/**/*.md", "journal/**/*.md", "src/**/*.md", "tools/**/*.md", "workloads/*.md")
+FOLDERS = ("docs", "journal", "simulation", "src", "tests", "tools", "workloads")
+DOCUMENTS = ("*.md", *(f"{folder}/**/*.md" for folder in FOLDERS))
 
 
 def test_every_relative_link_resolves():
@@ -20,9 +21,9 @@ def test_every_source_file_that_the_architecture_names_exists():
     ]
 
 
-def test_the_readme_names_each_open_bug_and_no_fixed_one():
+def test_the_known_issues_name_each_open_bug_and_no_fixed_one():
     reproductions = REPOSITORY / "tests/reproductions"
     still_open = set(re.findall(r"^[\w-]+", (reproductions / "open.txt").read_text(), re.M))
-    known_issues = (REPOSITORY / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    known_issues = (REPOSITORY / "docs/known-issues.md").read_text()
     scripts = {script.stem for script in reproductions.glob("*/*-*.py")}
     assert set(re.findall(r"`([\w-]+)`", known_issues)) & scripts == still_open

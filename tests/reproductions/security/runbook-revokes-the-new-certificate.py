@@ -1,7 +1,7 @@
 """The certificate of a member of the store is stolen. The runbook says first to give that member a new one, and then to
 revoke the serial number that `openssl x509` prints for tls.crt. But issuing a certificate overwrites that file, so this
 revokes the new one: the member stays out, and the thief still has the whole store. The steps are taken in the order in
-which docs/runbook.md names them. With --control the number is read first."""
+which docs/runbook-access.md names them. With --control the number is read first."""
 
 import shutil
 import subprocess
@@ -13,7 +13,7 @@ from rig.cluster import finish, wait
 from rig.lost_records import CONTROL
 from rig.store_members import MEMBERS, Stores
 
-RUNBOOK = Path(rig.__path__[0]).resolve().parents[2] / "docs/runbook.md"
+RUNBOOK = Path(rig.__path__[0]).resolve().parents[2] / "docs/runbook-access.md"
 
 
 def main():
