@@ -66,6 +66,8 @@ class Path {
     Bytes pause_size;
     // Packets are being lost, and each takes a long round trip to repair.
     bool awaits_repairs = false;
+    // Other hosts keep the bottleneck busy, so it does not idle while this one waits for an answer.
+    bool others_fill_gaps = false;
   };
 
   // Where the next chunk should go, and how large it may be.
@@ -84,6 +86,8 @@ class Path {
   bool uses_only_workers() const { return service_.only_workers; }
   Duration planned_trip() const;
   Bytes window() const;
+  // Its window is so small that two chunks would cost much more than one.
+  bool suits_one_chunk() const;
   // A paused VM does not wait for the window.
   std::optional<Room> room(Time now, bool paused) const;
   // For how long the link would stay busy without another chunk, and still have half of its short queue.
@@ -112,6 +116,8 @@ class Path {
   bool lagging(Time now) const;
   // While it was busy, without a reservation.
   Rate rate() const { return meter_.rate(); }
+  // Over about its last window.
+  Rate present_rate() const { return present_rate_; }
   Rate best_rate() const { return meter_.best_sustained(); }
   bool rate_is_settled() const { return meter_.settled(); }
 
