@@ -43,7 +43,7 @@ One rack of ten sources and 250 VMs, all variants side by side on a busy Xeon. C
 
 We had hoped that Reno, which stays in slow start until a loss, would make the kernel send each chunk as one offloaded packet. It did not. 5098b8ee has the switches and the scripts.
 
-**The start.** Every VM holds [a lock](../src/hypervisor/client/process_locks.h) on two files that the whole machine shares, and Linux walks all of a file's locks, under one spinlock, at every `close` of it.
+**The start.** Every VM holds a lock (`hypervisor/client/process_locks.h`) on two files that the whole machine shares, and Linux walks all of a file's locks, under one spinlock, at every `close` of it.
 Starting a VM closed each five times. It now does so three times, since `spawn` no longer copies descriptors that are out of its way. In the first 4 s of the whole fleet on the Xeon, those walks took about 17 CPU seconds before and 8 after.
 The first of those profiles is of a slightly older commit. A real host has far fewer locks, so this gain is mostly one of many hosts on one machine.
 Deleting the checkpoints of a VM that has left also started a `baton-disk` each time, and now keeps one. That was not measured by itself.
