@@ -224,7 +224,8 @@ void Sender::start_naming_pages() {
   // Any offer is left over from an attempt that failed here.
   machine_.shim().withdraw();
   ShimLink::Sockets sockets = machine_.shim().offer();
-  pages_.emplace(machine_.memory(), memory_block_of(machine_.spec().qemu()), std::move(sockets.permits));
+  pages_.emplace(machine_.memory(), memory_block_of(machine_.spec().qemu()), std::move(sockets.permits),
+                 std::string_view(machine_.accelerator()) == kEmulation);
   socket_ = std::move(sockets.frames);
   machine_.migrate_naming_pages();
   was_queried_ = false;

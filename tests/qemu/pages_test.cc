@@ -145,7 +145,7 @@ class Pages : public ::testing::Test {
   uint64_t passes = 1;
   const std::shared_ptr<const hypervisor::MemoryFile> memory = hypervisor::guest_memory(kPages);
   std::pair<Descriptor, Descriptor> permits = hypervisor::socket_pair();
-  LeavingPages leaving{memory, "pc.ram", std::move(permits.first)};
+  LeavingPages leaving{memory, "pc.ram", std::move(permits.first), /*emulated=*/true};
   const std::shared_ptr<hypervisor::MappedState> source = map(leaving.layout());
   hypervisor::SharedDirtyLog log{{source, source->guest()}, /*first_page=*/1};
   const hypervisor::SharedLayout theirs{hypervisor::guest_memory(kPages)};
@@ -185,6 +185,34 @@ TEST_F(Pages, ThatBecomeZeroAreSentOnlyIfTheDestinationHasOtherBytes) {
   write(4, 0);
   scan({3, 4});
   EXPECT_THAT(send_round(), ElementsAre(3));
+  EXPECT_TRUE(digests_agree());
+}
+
+TEST_F(Pages, ThatAnEmulatorStoppedWatchingAsItNamedThemAreFoundByTheNextScanThatNamesAny) {
+  scan_all();
+  write(3, 1);
+  write(4, 1);
+  scan({3, 4});
+  EXPECT_THAT(send_round(), ElementsAre(3, 4));
+  scan({});
+  write(3, 2);
+  write(9, 1);
+  scan({9});
+  EXPECT_THAT(send_round(), ElementsAre(3, 9));
+  EXPECT_TRUE(digests_agree());
+}
+
+TEST_F(Pages, ThatAnEmulatorStoppedWatchingInTheLastScanAreFoundOnceTheGuestHasStopped) {
+  scan_all();
+  write(3, 1);
+  write(4, 1);
+  scan({3, 4});
+  EXPECT_THAT(send_round(), ElementsAre(3, 4));
+  write(4, 2);
+  leaving.begin_stop_copy();
+  finish_scan();
+  log.begin_round();
+  EXPECT_THAT(send_round(), ElementsAre(4));
   EXPECT_TRUE(digests_agree());
 }
 

@@ -17,13 +17,23 @@ constexpr Duration kWaitForAPass = 2ms;
 
 }  // namespace
 
-LeavingPages::LeavingPages(std::shared_ptr<const hypervisor::MemoryFile> memory, std::string block, Descriptor permits)
+LeavingPages::LeavingPages(std::shared_ptr<const hypervisor::MemoryFile> memory, std::string block, Descriptor permits,
+                           bool emulated)
     : layout_(std::move(memory)),
-      splitter_(std::move(block), layout_.sharing().pages(),
-                [this](Run run) { unhashed_pages_ += layout_.landed().set(run); }),
+      splitter_(std::move(block), layout_.sharing().pages(), std::bind_front(&LeavingPages::on_named, this)),
       permits_(std::move(permits)),
+      named_(layout_.dirty().words()),
       marked_(layout_.dirty().words()),
-      hashes_(layout_, std::bind_front(&LeavingPages::mark, this)) {}
+      hashes_(layout_, std::bind_front(&LeavingPages::mark, this)) {
+  if (emulated) suspects_.emplace(layout_.sharing().pages());
+}
+
+// To suspect all that the first scan names would have the whole memory hashed twice.
+void LeavingPages::on_named(Run run) {
+  hypervisor::for_each_word(run, [this](size_t index, uint64_t pages) { std::atomic_ref(named_[index]) |= pages; });
+  hash(run);
+  if (suspects_ && !is_first_scan_) suspects_->on_named(run);
+}
 
 void LeavingPages::watch(hypervisor::Poller& poller) const {
   hashes_.watch(poller);
@@ -49,7 +59,9 @@ void LeavingPages::on_sync(uint64_t passes) {
     return scan_.reset();
   }
   if (passes > scan_->passes_before) {
-    if (++scan_->syncs == 2) scan_.reset();
+    if (++scan_->syncs < 2) return;
+    scan_.reset();
+    if (suspects_) suspects_->on_scanned([this](Run run) { hash(run); });
   } else if (++scan_->idle_syncs >= kSyncsBeforeAPass) {
     permit_at_ = Time::clock::now() + kWaitForAPass;
   }
@@ -63,17 +75,20 @@ void LeavingPages::begin_stop_copy() {
   splitter_.begin_stop_copy();
   scan_.reset();
   permits_ = {};
+  if (suspects_) suspects_->on_stopped([this](Run run) { hash(run); });
+  hashed_ = false;
 }
 
-void LeavingPages::mark(size_t index, uint64_t pages, uint64_t nonzero) {
-  const uint64_t wanted = nonzero | (pages & marked_[index]);
+void LeavingPages::mark(size_t index, uint64_t hashed, uint64_t nonzero, uint64_t changed) {
+  const uint64_t named = std::atomic_ref(named_[index]).fetch_and(~hashed) & hashed;
+  const uint64_t wanted = (named | changed) & (nonzero | marked_[index]);
   const uint64_t found = is_first_scan_ ? wanted & ~marked_[index] : 0;
   marked_[index] |= wanted;
   hypervisor::for_each_run(index, found, [this](Run run) { layout_.populated().set(run); });
   hypervisor::for_each_run(index, wanted & ~found, [this](Run run) {
     layout_.dirty_count() += static_cast<int64_t>(layout_.dirty().set(run));
   });
-  unhashed_pages_ -= std::popcount(pages);
+  unhashed_pages_ -= std::popcount(hashed);
 
   // One word stands for its huge page. The agent gives one to no fewer pages than that.
   constexpr size_t kWordsInAHugePage =

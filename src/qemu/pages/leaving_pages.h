@@ -12,13 +12,15 @@
 
 #include "qemu/pages/page_hashes.h"
 #include "qemu/pages/splitter.h"
+#include "qemu/pages/suspect_pages.h"
 
 namespace baton::qemu {
 
 class LeavingPages {
  public:
   // Throws std::system_error.
-  LeavingPages(std::shared_ptr<const hypervisor::MemoryFile> memory, std::string block, Descriptor permits);
+  LeavingPages(std::shared_ptr<const hypervisor::MemoryFile> memory, std::string block, Descriptor permits,
+               bool emulated);
 
   const hypervisor::SharedLayout& layout() const { return layout_; }
 
@@ -59,7 +61,9 @@ class LeavingPages {
   };
 
   void on_sync(uint64_t passes);
-  void mark(size_t index, uint64_t pages, uint64_t nonzero);
+  void on_named(hypervisor::Run run);
+  void hash(hypervisor::Run run) { unhashed_pages_ += layout_.landed().set(run); }
+  void mark(size_t index, uint64_t hashed, uint64_t nonzero, uint64_t changed);
 
   const hypervisor::SharedLayout layout_;
   Splitter splitter_;
@@ -71,6 +75,9 @@ class LeavingPages {
   bool hashed_ = true;
   std::atomic<bool> is_first_scan_ = true;
   std::atomic<uint64_t> unhashed_pages_ = 0;
+  // Those that wait to be hashed because QEMU has named them, and not only because they are suspect.
+  const hypervisor::ZeroedWords named_;
+  std::optional<SuspectPages> suspects_;
   // The pages that have ever been marked. The destination holds zeros for all others.
   const hypervisor::ZeroedWords marked_;
   std::mutex huge_pages_mutex_;

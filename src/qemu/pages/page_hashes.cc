@@ -126,6 +126,7 @@ const std::byte* PageHashes::read(hypervisor::Run run, std::span<std::byte> copy
 void PageHashes::hash(const Word& word) {
   alignas(64) std::array<std::byte, kWordBits * kPage> copy;
   uint64_t nonzero = 0;
+  uint64_t changed = 0;
   uint64_t change = 0;
   hypervisor::for_each_run(word.index, word.pages, [&](hypervisor::Run run) {
     const std::byte* const bytes = read(run, copy);
@@ -135,11 +136,13 @@ void PageHashes::hash(const Word& word) {
       const uint64_t fresh = hash_of_page(page, content);
       if (fresh != 0) nonzero |= hypervisor::mask_of({page, 1});
       // The table stays unallocated where the memory is.
-      if (fresh != hashes_[page]) change += fresh - std::exchange(hashes_[page], fresh);
+      if (fresh == hashes_[page]) continue;
+      changed |= hypervisor::mask_of({page, 1});
+      change += fresh - std::exchange(hashes_[page], fresh);
     }
   });
   digest_ += change;
-  if (on_hashed_) on_hashed_(word.index, word.pages, nonzero);
+  if (on_hashed_) on_hashed_(word.index, word.pages, nonzero, changed);
 }
 
 }  // namespace baton::qemu

@@ -20,9 +20,9 @@ uint64_t hash_of_page(uint64_t page, const std::byte* bytes);
 // Pages are hashed in batches, one at a time. A batch has each page once, so no older hash can replace a newer one.
 class PageHashes {
  public:
-  // For one word of the bitmap: the pages that have been hashed, and those of them that are not zero. It is called on
-  // any thread, but never for one word on two at once.
-  using OnHashed = std::function<void(size_t index, uint64_t pages, uint64_t nonzero)>;
+  // For one word of the bitmap: the pages that have been hashed, and those of them that are not zero, and that have
+  // another hash than before. It is called on any thread, but never for one word on two at once.
+  using OnHashed = std::function<void(size_t index, uint64_t pages, uint64_t nonzero, uint64_t changed)>;
 
   // Throws std::system_error, as do advance() and finish() if the memory cannot be read.
   explicit PageHashes(const hypervisor::SharedLayout& layout, OnHashed on_hashed = {});
