@@ -16,6 +16,8 @@ A test that fails even once is a bug, so each full run of `.ci/run` is listed he
 | | | `test_a_host_keeps_up_a_link_of_either_version` | The product: it offered compression to a peer of version 2 |
 | | | `capped-drain-opens-more-than-its-cap-can-pause` | The product, by chance: [a VM was overtaken at the cap](bugs/cap-starves-an-unmeasured-path.md) |
 | 504bc1bd | By itself, but for the end of the run before it | None | |
+| f11886fc | Shared with builds, testers and the lab | `Real.TheProcessTellsTheNextAgentWhatItsGuestHasLostInTheMigration` | The product, by chance: [a migration began beside one that had failed](bugs/migration-begins-beside-a-failed-one.md) |
+| | | `test_it_carries_the_whole_manual_with_no_dead_link` | A journal entry had a link to a source file, which the package lacks |
 
 ## Failures outside full runs
 
@@ -26,6 +28,11 @@ Each of these failed once at a load of 80 to 300, passed when it was run again, 
 - `stranger-stalls-an-agent`
 - `new-cap-outlasts-the-default-deadline`
 - `throttled-move-is-reported-as-a-short-pause` could not tell: its guest lost 0.5 s, and it needs over 1.
+
+Two more were traced. `test_flush_errors.py` could miss its own fault on a busy machine, and now holds a write until the pause. `test_pages.py` had one checksum mismatch, most likely from
+[a race in QEMU's emulator](bugs/emulator-loses-track-of-a-page.md). The first test of `test_fencing_runbook.py` failed once while its programs were being linked anew; its output was not kept.
+
+`SharedNetwork.AHostsOwnTenantsAndItsMigrationsEachGetAboutHalfOfItsLink` has little margin: one more early heartbeat took it to 0.603, for a limit of 0.6.
 
 `UnevenDestinations.NorDoThinLinksThatAreDeclaredToBeWide` took 13.64 s for a limit of 13.33 when each host was sent one more heartbeat as it started. Only hosts with real guests need that
 heartbeat, so the test's hosts no longer get it. But it shows that this drain passes narrowly, and by its seed.

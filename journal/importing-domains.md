@@ -9,6 +9,9 @@ An operator's VMs are described in libvirt's XML, which has hundreds of elements
 A list of what Baton lacks would be out of date at once. So the document records which nodes have been read, and **what nobody has read is a loss**. Two tables of XPath only refine that: one of what is no loss,
 and one of what a loss means. A forgotten entry makes the list longer or its words vaguer, never shorter. The weak spot is the first table, where a match hides all that is within it.
 
+An independent test found that weak spot at once. A SCSI disk's address was in the first table, so units 0, 2 and 3 became 0, 1 and 2 unlisted, and one disk's id led to another. It also found that UEFI variables
+which were on another machine were taken for those of a domain that had never run. Both are losses now.
+
 Some things are not for an operator to accept with one flag: a disk that would be absent or unreadable, and a NIC whose network the XML does not give. Nova's ports have no tag in the XML, since Neutron sets that,
 and a port with no tag on its integration bridge is in every tenant's network.
 

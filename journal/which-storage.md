@@ -71,6 +71,10 @@ It takes the number from the refusal, so it does not hold while a guest still wr
 
 The check by a witness stays. It also covers simulated VMs' claims, and a copy that is made while the mark stands still.
 
+**Which guest.** The planner first tried guests one at a time, and gave each 10 s. An independent test of an upgrade then had five guests of 0.3.0, which never answer, and a new one that wrote.
+After a controller's restart the mark stood still for most of a minute, and the new guest booted from a copy that lacked its synced write. A round that brings no answer is now followed by one
+that asks sixteen times as many, up to 256.
+
 ## What no mark can tell
 
 Take two histories. In both, a copy is made after the last write to the controllers' store, and then every host loses power and comes back with that copy. In the first, a guest synced a write to the original
