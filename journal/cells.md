@@ -22,7 +22,7 @@ The chosen rule is the escrow of a bounded counter; `src/cli/zone/shares.h` stat
 delaying or dropping any write is harmless, and a gift that a dead command left half done is finished by the next. It also gave two things that were not designed in:
 a restored cell finds its lost gifts in the others' receipts, and a lower limit is just a debt of the first cell, which the others pay.
 
-Safety does not depend on what a cell is thought to want, so that part is a plain guess which each command keeps to itself: a cell whose places were idle for 5 s asks for no more for 2 minutes.
+Safety does not depend on what a cell is thought to want, so that part is a plain guess which each command keeps to itself: a cell whose places were idle for 5 s gets more only if no other wants them, for 5 s times the number of cells.
 
 ## Wrong first thoughts
 
@@ -32,6 +32,11 @@ Safety does not depend on what a cell is thought to want, so that part is a plai
   share and with hosts that were done. So every cell starts with none, the places appear only once all have the rollout, and a cell keeps its record until all are over.
 - **That a halt could simply be copied.** A resumption reaches the cells one by one, and a worker that still runs would halt the first from the last. So `resume` pauses the halted cells first, and a cell is
   halted only on readings that began after it was seen running.
+- **That the accounts were the whole limit.** They bound what cells may begin, not what is out. An independent test lowered the limit, let done hosts die, and restored a cell: each time one cell used more than it held, and the
+  others went on filling their own shares, to 4 out of 1. Having them give places to that cell was the first idea, but one gift on its way then covered two cells' excess. So the accounts are left alone, and each cell
+  lowers its own limit by what the others overuse. That alone still lost a race of 0.4 s between a death and a report, so a worker has the limits brought up to date before it reports.
+- **That a cell which left places idle could be passed over for two minutes.** With nobody else wanting them, a drain ran out of time beside an unused place.
+- **That "over in every cell" was final.** A retry of a failed host undoes it.
 - **One loop over all cells.** A dead cell's calls take seconds, which would cost the other cells' workers their leases. Each cell has a thread.
 
 ## Names

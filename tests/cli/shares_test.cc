@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
+#include <numeric>
 #include <random>
 
 #include "cli/zone/steward.h"
@@ -164,6 +165,58 @@ TEST(Shares, APlaceThatARestoredCellGaveTwiceIsTakenBack) {
   EXPECT_EQ(zone.most_out(), 3);
 }
 
+TEST(Shares, NoCellBeginsAnythingWhileTheOthersUseUpALoweredLimit) {
+  Model zone(6, {100, 100, 100});
+  zone.settle();
+  for (const char* cell : {"a", "b", "c"}) zone.fill(cell);
+  zone.settle({.limit = 3});
+  std::mt19937 random(1);
+  size_t begun = 0;
+  for (int step = 0; step < 100; ++step) {
+    zone.finish_one(Model::name(random() % 3));
+    zone.settle();
+    const auto taken = [&] {
+      return std::accumulate(zone.cells.held.begin(), zone.cells.held.end(), 0U,
+                             [](uint32_t sum, const auto& each) { return sum + each.second.taken; });
+    };
+    const uint32_t before = taken();
+    for (const char* cell : {"a", "b", "c"}) zone.fill(cell);
+    ASSERT_LE(taken(), std::max(before, 3U)) << step;
+    begun += taken() - before;
+  }
+  EXPECT_GT(begun, 20);
+}
+
+TEST(Shares, HostsThatDieInAFinishedCellTakePlacesFromTheOthers) {
+  Model zone(4, {1, 100, 100});
+  zone.finish("a");
+  zone.settle();
+  for (const auto& [dead, left] : {std::pair{1, 3}, {4, 0}, {0, 4}}) {
+    zone.cells.held["a"].taken = zone.cells.held["a"].wanted = dead;
+    zone.settle();
+    EXPECT_EQ(zone.places()[1] + zone.places()[2], left) << dead;
+  }
+}
+
+TEST(Shares, ACellThatLeftPlacesIdleGetsThoseThatNoOtherWants) {
+  Model zone(1, {5, 1});
+  zone.cells.held["a"].sated_at = 0;
+  zone.settle();
+  EXPECT_THAT(zone.places(), ElementsAre(0, 1));
+  zone.finish("b");
+  zone.settle();
+  EXPECT_THAT(zone.places(), ElementsAre(1, 0));
+}
+
+TEST(Shares, TheLimitCanBeRaisedOnceTheFirstCellHasLostItsRecord) {
+  Model zone(1, {5, 5});
+  zone.settle();
+  zone.cells.held.erase("a");
+  zone.cells.gone = {"a"};
+  zone.write(next_holding("b", zone.cells, {.limit = 3}).value());
+  EXPECT_THAT(zone.places(), ElementsAre(2));
+}
+
 // Three commands have readings of any age, misjudge what cells want, and die. Their writes arrive in any order, late or
 // never. Afterwards one command that sees everything must still finish the work, with every place.
 TEST(Shares, TheLimitHoldsWhateverTheCommandsSeeAndNoPlaceIsLost) {
@@ -183,7 +236,7 @@ TEST(Shares, TheLimitHoldsWhateverTheCommandsSeeAndNoPlaceIsLost) {
       const uint32_t draw = below(100);
       if (draw < 35) {
         Holding& reading = seen.held[cell] = zone.cells.held[cell];
-        if (below(4) == 0) reading.wanted = reading.taken;
+        if (below(4) == 0) reading.sated_at = reading.taken;
         waits_for_a_giver += reading.taken > reading.places;
       } else if (draw < 60 && seen.held.contains(cell)) {
         NewLimits limits;

@@ -5,6 +5,7 @@
 #include <google/protobuf/text_format.h>
 
 #include <ranges>
+#include <set>
 
 #include "cli/commands/zone/parts.h"
 #include "cli/rollouts/crew.h"
@@ -73,18 +74,42 @@ View view_of(const std::string& name, const Parts<Rollout>& parts) {
   return view;
 }
 
-// The same request for the same cells has the same id, so a repeat finds its own rollout, and no other does.
-std::string id_of(v1::StartRolloutRequest request, const google::protobuf::RepeatedPtrField<std::string>& cells) {
-  *request.mutable_zone()->mutable_cells() = cells;
+// Unlike the binary form, the text has labels in order.
+std::string hash_of(const google::protobuf::Message& message) {
   std::string text;
-  // Unlike the binary form, it has labels in order.
-  google::protobuf::TextFormat::PrintToString(request, &text);
+  google::protobuf::TextFormat::PrintToString(message, &text);
   return zone_id_of(text);
+}
+
+std::string id_without_limits(v1::StartRolloutRequest request, const ZoneShare& share) {
+  request.clear_limits();
+  *request.mutable_zone()->mutable_cells() = share.cells();
+  return hash_of(request);
+}
+
+// The same request for the same cells has the same id, so a repeat finds its own rollout, and no other does.
+std::string id_of(const v1::StartRolloutRequest& request, const ZoneShare& share) {
+  return id_without_limits(request, share) + hash_of(request.limits()).substr(kZoneDrainPrefix.size());
+}
+
+// With its first limits, or with those that it has now.
+bool is_repeat(const v1::StartRolloutRequest& request, const Rollout& part) {
+  const ZoneShare& share = part.zone();
+  v1::RolloutLimits present = part.limits();
+  present.set_max_hosts(share.limit());
+  present.set_cap_bytes_per_s(share.cap_bytes_per_s());
+  v1::RolloutLimits asked = request.limits();
+  asked.set_max_failures(std::max(asked.max_failures(), 1U));
+  // The reserve for restarts may have raised it.
+  asked.set_reserve_percent(std::max(asked.reserve_percent(), present.reserve_percent()));
+  return share.id() == id_of(request, share) ||
+         (share.id().starts_with(id_without_limits(request, share)) && hash_of(asked) == hash_of(present));
 }
 
 v1::StartRolloutRequest request_for(const std::string& cell, v1::StartRolloutRequest request,
                                     const Selectors& selectors) {
   if (!request.all_hosts()) *request.mutable_selector() = selectors.at(cell);
+  request.mutable_limits()->set_cap_bytes_per_s(first_cap(request.limits().cap_bytes_per_s(), selectors));
   return request;
 }
 
@@ -104,7 +129,7 @@ void dry_run(Context& context, const v1::StartRolloutRequest& request, const Sel
 
 void create(Context& context, const v1::StartRolloutRequest& request, const Selectors& selectors) {
   ZoneShare share = first_share("", selectors, request.limits().max_hosts(), request.limits().cap_bytes_per_s());
-  share.set_id(id_of(request, share.cells()));
+  share.set_id(id_of(request, share));
   const std::string advice =
       fmt::format("No host is begun until every cell has it: repeat this command, or run 'baton rollout cancel {}'",
                   request.name());
@@ -114,7 +139,6 @@ void create(Context& context, const v1::StartRolloutRequest& request, const Sele
                   *own.mutable_zone() = share;
                   own.mutable_zone()->set_cell(name);
                   own.mutable_limits()->set_max_hosts(0);
-                  own.mutable_limits()->set_cap_bytes_per_s(first_cap(share));
                   cell.client().call(&Stub::StartRollout, cell.dated(own));
                 });
 }
@@ -122,7 +146,8 @@ void create(Context& context, const v1::StartRolloutRequest& request, const Sele
 // A cell that lacks a rollout which has started must not get it again: it has forgotten which hosts are done.
 bool needs_creating(const Parts<Rollout>& parts, const v1::StartRolloutRequest& request) {
   if (parts.answers.empty()) return true;
-  if (any_of(parts).zone().id() != id_of(request, any_of(parts).zone().cells())) {
+  const auto is_repeated = [&](const Rollout& part) { return is_repeat(request, part); };
+  if (std::ranges::none_of(parts.answers | std::views::values, is_repeated)) {
     throw Error(
         Exit::kRefused,
         fmt::format("rollout {0} was started with other hosts, limits or settings; carry on with 'baton rollout "
@@ -135,20 +160,48 @@ bool needs_creating(const Parts<Rollout>& parts, const v1::StartRolloutRequest& 
   return !cells_without(parts).empty() && std::ranges::all_of(parts.answers | std::views::values, is_starting);
 }
 
-void judge(Context& context, const Parts<Rollout>& parts) {
+// A cell whose part has finished, or that has none, takes in no host that comes to match while the others go on.
+void require_none_left_out(Context& context, const Parts<Rollout>& parts) {
+  const Rollout& any = any_of(parts);
+  const bool names_none = any.selector().hosts().empty() && any.selector().racks().empty();
+  const auto found = context.zone().gather([&](const std::string& cell, Client& client) {
+    std::set<std::string> left_out;
+    const bool has_part = parts.answers.contains(cell);
+    if (!has_part && !names_none) return left_out;
+    v1::ListHostsRequest matching;
+    *matching.mutable_selector() = (has_part ? parts.answers.at(cell) : any).selector();
+    for (const v1::Host& host : client.list(matching, SIZE_MAX)) left_out.insert(host.spec().name());
+    v1::ListRolloutHostsRequest maintained;
+    maintained.set_rollout(any.name());
+    if (!has_part) return left_out;
+    for (const v1::RolloutHost& host : client.list(maintained, SIZE_MAX)) left_out.erase(host.name());
+    return left_out;
+  });
+  for (const auto& [cell, hosts] : found.answers) {
+    if (hosts.empty()) continue;
+    throw Error(Exit::kFailed, fmt::format("it has left out {} of cell {}, such as {}, which came to match too late; "
+                                           "start another rollout for those",
+                                           counted(hosts.size(), "host"), cell, *hosts.begin()));
+  }
+}
+
+void judge(Context& context, const Parts<Rollout>& parts, bool was_at_work) {
   const auto is_finished = [](const Rollout& each) { return each.state() == Rollout::FINISHED; };
   if (!cells_without(parts).empty() || !std::ranges::all_of(parts.answers | std::views::values, is_finished)) {
     context.exit = Exit::kFailed;
   } else if (!parts.missing.empty()) {
     throw Error(Exit::kUnreachable, describe(parts.missing) + "; repeat this command to carry on there");
+  } else if (was_at_work) {
+    require_none_left_out(context, parts);
   }
 }
 
 void work_to_the_end(Context& context, Steward<Rollout>& steward, const Rollout& part, const WorkerFlags& worker) {
+  const bool was_at_work = !cells_at_work(steward.look()).empty();
   run_crew(context, steward, part, worker);
   const Parts<Rollout> parts = steward.settle().require_some();
   context.print(view_of(part.name(), parts));
-  judge(context, parts);
+  judge(context, parts, was_at_work);
 }
 
 Rollout change(Context& cell, Client::Method<v1::ChangeRequest, Rollout> call, const std::string& name) {
@@ -164,6 +217,16 @@ void excuse_failures(Client& client, const std::string& name) {
   share.set_failures_are_excused(true);
   share.set_version(share.version() + 1);
   client.call(&Stub::UpdateRollout, request);
+}
+
+// What would be left of a halt with that many failures allowed.
+std::string reason_to_halt_at(uint32_t max_failures, Parts<Rollout> parts) {
+  for (auto& [cell, part] : parts.answers) {
+    const bool may_end = !part.halt_reason().empty() || part.failures() >= part.limits().max_failures();
+    if (part.state() == Rollout::HALTED && may_end) part.set_state(Rollout::RUNNING);
+    part.mutable_limits()->set_max_failures(max_failures);
+  }
+  return reason_to_halt(parts.answers);
 }
 
 // Every cause of a halt is put away first, or a steward would halt the cells that are resumed sooner than it.
@@ -236,6 +299,7 @@ void tend_across_cells(Context& context, const std::string& name) {
     throw Error(Exit::kRefused, "tending is for several cells at once; give --zone, and no --cell");
   }
   Steward<Rollout> steward(context.zone(), any_of(find_shared(context, name)));
+  const bool was_at_work = !cells_at_work(steward.look()).empty();
   Parts<Rollout> parts;
   context.follow([&] {
     parts = steward.look().require_some();
@@ -246,7 +310,7 @@ void tend_across_cells(Context& context, const std::string& name) {
     view.last = ends;
     return view;
   });
-  judge(context, parts);
+  judge(context, parts, was_at_work);
 }
 
 void show_rollout_across_cells(Context& context, const std::string& name) {
@@ -285,6 +349,7 @@ void update_across_cells(Context& context, const v1::UpdateRolloutRequest& reque
   same_in_all.clear_cap_bytes_per_s();
   if (same_in_all.ByteSizeLong() > 0) {
     same_in_all.set_name(request.name());
+    if (request.has_max_failures()) same_in_all.set_halt_reason(reason_to_halt_at(request.max_failures(), parts));
     call_in_cells(context, cells_at_work(parts), "Repeat this command", [&](Context& cell, const std::string&) {
       cell.client().call(&Stub::UpdateRollout, cell.dated(same_in_all));
     });
@@ -299,7 +364,7 @@ v1::TakeRolloutHostResponse take_across_cells(Context& context, const v1::TakeRo
   const Parts<Rollout> parts =
       Steward<Rollout>(context.zone(), any_of(find_shared(context, request.rollout()))).settle().require_some();
   for (const auto& [name, part] : parts.answers) {
-    if (parts.missing.contains(name) || part.counts().ready() == 0 || !reason_to_halt(parts.answers).empty()) continue;
+    if (!may_hand_out_host(name, parts)) continue;
     Context cell = context.in_cell(name);
     v1::TakeRolloutHostResponse taken = cell.client().call(&Stub::TakeRolloutHost, cell.dated(request));
     if (taken.host().empty()) continue;
@@ -315,7 +380,15 @@ v1::TakeRolloutHostResponse take_across_cells(Context& context, const v1::TakeRo
   return none;
 }
 
-void spread_halt(Context& context, const std::string& name) {
+void require_every_part(Context& context, const std::string& name) {
+  if (!context.spans_cells() || name.empty()) return;
+  const std::vector<std::string> without = cells_without(find(context, name));
+  if (without.empty()) return;
+  throw Error(Exit::kPartial,
+              fmt::format("this answer is incomplete: cell {} has no record of the rollout", without[0]));
+}
+
+void tell_other_cells(Context& context, const std::string& name) {
   if (context.cells().size() < 2) return;
   const Rollout part = context.client().get(&Stub::GetRollout, name);
   if (!part.has_zone()) return;

@@ -16,7 +16,9 @@ void change_across_cells(Context& context, const std::string& name,
 void update_across_cells(Context& context, const v1::UpdateRolloutRequest& request);
 // The answer's rollout is over only if it is in every cell.
 v1::TakeRolloutHostResponse take_across_cells(Context& context, const v1::TakeRolloutHostRequest& request);
-// After a host was reported failed in one cell. Outside a zone it does nothing.
-void spread_halt(Context& context, const std::string& name);
+// These two do nothing outside a zone. The first is for after a list of the rollout's hosts.
+void require_every_part(Context& context, const std::string& name);
+// After a host has failed in one cell, or is to be tried again.
+void tell_other_cells(Context& context, const std::string& name);
 
 }  // namespace baton::cli

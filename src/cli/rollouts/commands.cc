@@ -135,6 +135,7 @@ void add_retry(CLI::App& rollout, Context& context) {
   auto& request = on_run<Request>(command, [&](Request given) {
     const v1::RolloutHost host = context.client().call(&Stub::ReportRolloutHost, context.dated(given));
     context.print({outcome(host), to_json(host)});
+    tell_other_cells(context, given.rollout());
     context.say(fmt::format("That needs a worker; and if the rollout has halted, 'baton rollout resume {}'.\n",
                             given.rollout()));
   });
@@ -180,7 +181,7 @@ void add_report(CLI::App& rollout, Context& context, const std::string& verb, co
   auto& request = on_run<Request>(command, [&](Request given) {
     const v1::RolloutHost host = context.client().call(&Stub::ReportRolloutHost, context.dated(given));
     context.print({outcome(host), to_json(host)});
-    if (host.state() == v1::RolloutHost::FAILED) spread_halt(context, given.rollout());
+    if (host.state() == v1::RolloutHost::FAILED) tell_other_cells(context, given.rollout());
   });
   request.set_state(state);
   add_name(command, request.mutable_rollout());
@@ -205,6 +206,7 @@ void add_lists(CLI::App& rollout, Context& context) {
       add_command(rollout, "hosts", "List a rollout's hosts", {"baton rollout hosts kernel --state blocked,failed"});
   auto& request = on_run<Request>(command, [&context](const Request& given) {
     context.show_list([&](Client& client) { return client.list(given, SIZE_MAX); });
+    require_every_part(context, given.rollout());
   });
   add_name(command, request.mutable_rollout());
   add_states(command, *v1::RolloutHost::State_descriptor(), *request.mutable_states());

@@ -38,15 +38,16 @@ class Member final : public Crew {
 
   bool may_take() override {
     parts_ = shared_.steward.look();
-    if (parts_.missing.contains(cell_) || rollout().counts().ready() == 0 || !reason_to_halt(parts_.answers).empty())
-      return false;
     const std::lock_guard lock(shared_.mutex);
     size_t held = 0;
     for (const auto& [cell, each] : shared_.seats) held += each.hosts;
-    if (shared_.is_ending || held >= shared_.flags.parallel) return false;
+    if (shared_.is_ending || held >= shared_.flags.parallel || !may_hand_out_host(cell_, parts_, held)) return false;
     ++seat().hosts;
+    seat().is_idle = false;
     return true;
   }
+
+  void before_reports() override { shared_.steward.catch_up(); }
 
   Rollout rollout() override {
     if (parts_.answers.contains(cell_)) return parts_.answers.at(cell_);

@@ -41,8 +41,9 @@ class Worker {
 
   void run() {
     while (true) {
+      has_reported_ = false;
       jobs_.remove_if([this](Job& job) { return tend(job); });
-      if (crew_) crew_->on_holding(jobs_.size());
+      if (crew_) crew_->on_holding(std::ranges::count_if(jobs_, [](Job& job) { return !job.hook->outcome(); }));
       try {
         const bool may_take = jobs_.empty() || (jobs_.size() < flags_.parallel && Time::clock::now() >= take_at_);
         if (may_take && take()) continue;
@@ -181,6 +182,7 @@ class Worker {
   }
 
   void report(const Job& job, const std::string& failure) {
+    if (crew_ && !std::exchange(has_reported_, true)) crew_->before_reports();
     v1::ReportRolloutHostRequest request;
     request.set_rollout(rollout_.name());
     request.set_host(job.host);
@@ -214,6 +216,8 @@ class Worker {
   std::string said_wait_;
   Time moving_at_ = Time::clock::now();
   Time take_at_{};
+  // In this turn of the loop.
+  bool has_reported_ = false;
 };
 
 }  // namespace

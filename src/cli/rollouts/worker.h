@@ -18,9 +18,12 @@ class Crew {
  public:
   virtual ~Crew() = default;
 
+  // Those whose commands run. One that only waits to be reported must not keep another cell from working.
   virtual void on_holding(size_t hosts) = 0;
   // If so, one more host counts as held until the next on_holding().
   virtual bool may_take() = 0;
+  // A report frees a place, which must not be filled if hosts of another cell have died meanwhile.
+  virtual void before_reports() = 0;
   // As last read. It has only its name if the cell has never answered.
   virtual v1::Rollout rollout() = 0;
   // Asked while the worker holds no host.

@@ -4,6 +4,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "base/check.h"
@@ -35,21 +36,62 @@ int64_t balance(const ZoneShare& share) {
   return places;
 }
 
+int64_t on_their_way(const Holding& giver, const Holding& receiver) {
+  return std::max<int64_t>(0, count_for(giver.share.given(), receiver.share.cell()) -
+                                  count_for(receiver.share.received(), giver.share.cell()));
+}
+
 // With the places that are on their way to it.
 int64_t due_to(const std::string& cell, const Holdings& all) {
-  const ZoneShare& share = all.held.at(cell).share;
-  int64_t places = balance(share);
-  for (const auto& [other, holding] : all.held)
-    places += std::max<int64_t>(0, count_for(holding.share.given(), cell) - count_for(share.received(), other));
+  int64_t places = balance(all.held.at(cell).share);
+  for (const auto& [other, holding] : all.held) places += on_their_way(holding, all.held.at(cell));
   return places;
 }
 
+int64_t excess_of(const Holding& holding) {
+  return std::max<int64_t>(0, holding.taken - std::max<int64_t>(0, balance(holding.share)));
+}
+
+int64_t need_of(const Holding& holding) {
+  return std::max(holding.taken, std::min(holding.wanted, holding.sated_at.value_or(UINT32_MAX)));
+}
+
+// A retry makes a rollout that is over run again.
 ZoneShare::Stage stage_of(const ZoneShare& own, const Holdings& all) {
-  ZoneShare::Stage stage = std::cmp_equal(all.held.size(), own.cells_size()) ? ZoneShare::STARTED : ZoneShare::STARTING;
-  for (const auto& [cell, holding] : all.held) stage = std::max(stage, holding.share.stage());
+  const auto holdings = all.held | std::views::values;
+  const auto has_started = [](const Holding& each) { return each.share.stage() != ZoneShare::STARTING; };
+  if (std::cmp_less(all.held.size(), own.cells_size()) && std::ranges::none_of(holdings, has_started))
+    return ZoneShare::STARTING;
+  if (std::ranges::any_of(holdings, [](const Holding& each) { return each.answers && !each.is_over; }))
+    return ZoneShare::STARTED;
   const bool are_all_known = std::cmp_equal(all.held.size() + all.gone.size(), own.cells_size());
-  const bool are_all_over = std::ranges::all_of(all.held | std::views::values, &Holding::is_over);
-  return stage == ZoneShare::STARTED && are_all_known && are_all_over ? ZoneShare::OVER : stage;
+  if (are_all_known && std::ranges::all_of(holdings, &Holding::is_over)) return ZoneShare::OVER;
+  return std::max(own.stage(), ZoneShare::STARTED);
+}
+
+// If the first cell has lost its record, the change counts as that cell's gift, or as one to it.
+void change_limit(ZoneShare& share, uint32_t limit) {
+  if (!is_first(share) && limit > share.limit()) (*share.mutable_received())[share.cells(0)] += limit - share.limit();
+  if (!is_first(share) && limit < share.limit()) (*share.mutable_given())[share.cells(0)] += share.limit() - limit;
+  share.set_limit(limit);
+  share.set_limit_edition(share.limit_edition() + 1);
+}
+
+// How many more places the other cells may be using than they hold. A gift that is still in use counts for nobody else.
+// Earlier cells are taken to use all that they hold, so that two cells never both take up the same slack.
+int64_t overuse_beside(const std::string& cell, const Holdings& all) {
+  int64_t overuse = 0;
+  for (const auto& [other, holding] : all.held) {
+    if (other == cell) continue;
+    int64_t gifts = 0;
+    for (const auto& [name, receiver] : all.held) gifts += on_their_way(holding, receiver);
+    const int64_t held = balance(holding.share);
+    const int64_t may_use = std::max<int64_t>(holding.taken, other < cell ? held : holding.places);
+    // What this cell has paid of the other's debt is free by the time that this cell is within its own limit.
+    const int64_t paid = std::clamp<int64_t>(-held, 0, on_their_way(all.held.at(cell), holding));
+    overuse += may_use - held - paid - std::min(gifts, excess_of(holding));
+  }
+  return std::max<int64_t>(0, overuse);
 }
 
 void learn_from(const Holding& other, ZoneShare& share) {
@@ -59,8 +101,7 @@ void learn_from(const Holding& other, ZoneShare& share) {
     share.set_limit(theirs.limit());
     share.set_limit_edition(theirs.limit_edition());
   }
-  const int64_t still_in_use = std::max<int64_t>(0, int64_t{other.taken} - other.places);
-  raise(*share.mutable_received(), theirs.cell(), count_for(theirs.given(), share.cell()) - still_in_use);
+  raise(*share.mutable_received(), theirs.cell(), count_for(theirs.given(), share.cell()) - excess_of(other));
   // A restore of this cell's store may have lost the gift.
   raise(*share.mutable_given(), theirs.cell(), count_for(theirs.received(), share.cell()));
 }
@@ -74,18 +115,19 @@ void pay(const std::string& debtor, Holding& own, const Holdings& all) {
   for (const auto& [cell, holding] : all.held) {
     if (holding.answers && cell != own.share.cell()) held_by_all += std::max<int64_t>(0, balance(holding.share));
   }
-  const int64_t part = std::max(held - own.wanted, (owed * held + held_by_all - 1) / held_by_all);
+  const int64_t part = std::max(held - need_of(own), (owed * held + held_by_all - 1) / held_by_all);
   (*own.share.mutable_given())[debtor] += std::min({part, owed, held});
 }
 
 // `settled` is how many of its places are not new to the zone. It has no more right to the others than any cell has.
-void give_spare_places(Holding& own, int64_t settled, const Holdings& all) {
-  const int64_t kept = std::max<int64_t>(own.taken, std::min<int64_t>(settled, own.wanted));
+void give_spare_places(Holding& own, int64_t settled, const Holdings& all,
+                       const std::function<int64_t(const Holding&)>& want_of) {
+  const int64_t kept = std::max<int64_t>(own.taken, std::min<int64_t>(settled, want_of(own)));
   const int64_t spare = balance(own.share) - kept;
   if (spare <= 0) return;
   std::map<std::string, uint64_t> wants;
   for (const auto& [cell, holding] : all.held) {
-    const int64_t lacks = holding.wanted - (cell == own.share.cell() ? kept : due_to(cell, all));
+    const int64_t lacks = want_of(holding) - (cell == own.share.cell() ? kept : due_to(cell, all));
     if (holding.answers && lacks > 0) wants[cell] = lacks;
   }
   for (const auto& [cell, places] : deal(spare, wants)) {
@@ -106,20 +148,23 @@ uint64_t cap_of(const Holding& own, const Holdings& all, bool is_new) {
 
 }  // namespace
 
+std::string keeper_of_limit(const ZoneShare& share, const Holdings& all) {
+  const auto keeper = std::ranges::find_if(share.cells(), [&](const auto& cell) { return !all.gone.contains(cell); });
+  return keeper == share.cells().end() ? "" : *keeper;
+}
+
 std::optional<Holding> next_holding(const std::string& cell, const Holdings& all, const NewLimits& limits) {
   const Holding& before = all.held.at(cell);
   Holdings after = all;
   Holding& own = after.held.at(cell);
   ZoneShare& share = own.share;
-  BATON_CHECK(share.cell() == cell && (!limits.limit || is_first(share)));
+  BATON_CHECK(share.cell() == cell && (!limits.limit || cell == keeper_of_limit(share, all)));
   share.set_stage(stage_of(share, all));
   for (const auto& [other, holding] : all.held) {
     if (other != cell) learn_from(holding, share);
   }
-  if (limits.limit && *limits.limit != share.limit()) {
-    share.set_limit(*limits.limit);
-    share.set_limit_edition(share.limit_edition() + 1);
-  }
+  if (limits.limit && *limits.limit != share.limit()) change_limit(share, *limits.limit);
+  if (!own.is_over) share.clear_failures_are_excused();
   if (limits.cap_bytes_per_s) share.set_cap_bytes_per_s(*limits.cap_bytes_per_s);
 
   own.places = 0;
@@ -129,9 +174,10 @@ std::optional<Holding> next_holding(const std::string& cell, const Holdings& all
     if (const std::optional<std::string> debtor = cell_in_debt(after)) {
       pay(*debtor, own, after);
     } else {
-      give_spare_places(own, has_new_places ? before.places : balance(share), after);
+      give_spare_places(own, has_new_places ? before.places : balance(share), after, need_of);
+      give_spare_places(own, balance(share), after, &Holding::wanted);
     }
-    own.places = std::max<int64_t>(0, balance(share));
+    own.places = std::max<int64_t>(0, balance(share) - overuse_beside(cell, after));
   }
   own.cap_bytes_per_s = cap_of(own, all, share.cap_bytes_per_s() != before.share.cap_bytes_per_s());
 

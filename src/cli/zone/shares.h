@@ -9,6 +9,9 @@
 // The counts only rise, and the second write only copies. So any number of commands may do this at once, from readings
 // of any age, and may die between any two writes: no place is counted twice, and none is lost. Only a cell's own record
 // can give its places away, so one that does not answer keeps them.
+//
+// A cell can also come to use more than it holds with no gift: the limit is lowered, a host that was done dies, or its
+// store is restored. The others then keep their own limits below what they hold, by as much.
 #pragma once
 
 #include <map>
@@ -31,6 +34,8 @@ struct Holding {
   uint32_t taken = 0;
   // How many it could use, those that are taken included.
   uint32_t wanted = 0;
+  // If it has lately left places idle: the most that it took. It then gets more only if no other cell wants them.
+  std::optional<uint32_t> sated_at;
   bool is_over = false;
   // False if the reading is an old one, and the cell has been silent since.
   bool answers = true;
@@ -43,11 +48,14 @@ struct Holdings {
   std::set<std::string> gone;
 };
 
-// A new limit or cap for the zone. Only the first cell takes a new limit.
+// A new limit or cap for the zone. Only the keeper takes a new limit.
 struct NewLimits {
   std::optional<uint32_t> limit;
   std::optional<uint64_t> cap_bytes_per_s;
 };
+
+// The first of the zone's cells that has not lost its record.
+std::string keeper_of_limit(const v1::ZoneShare& share, const Holdings& all);
 
 // What to write to that cell: its `share`, `places` and `cap_bytes_per_s`. Nothing if they are right already.
 std::optional<Holding> next_holding(const std::string& cell, const Holdings& all, const NewLimits& limits = {});

@@ -15,8 +15,6 @@ using v1::Drain;
 using v1::Rollout;
 
 constexpr Duration kLookEvery = 200ms;
-// A cell that has left places idle asks for no more for so long, in which 20 others can have their turns.
-constexpr Duration kSatedFor = 2min;
 // A halt needs a reading that shows the cell running, a later one that shows the cause, and then its own.
 constexpr int kQuietRounds = 3;
 constexpr int kMostRoundsToSettle = 50;
@@ -93,23 +91,44 @@ std::string reason_to_halt(const std::map<std::string, Rollout>& parts) {
   return failures >= most_failures ? fmt::format("{} of the zone's hosts have failed", failures) : "";
 }
 
+bool may_hand_out_host(const std::string& cell, const Gathered<Rollout>& parts, size_t held_by_caller) {
+  const auto own = parts.answers.find(cell);
+  if (own == parts.answers.end() || parts.missing.contains(cell) || own->second.counts().ready() == 0) return false;
+  if (!reason_to_halt(parts.answers).empty()) return false;
+  uint32_t out = 0;
+  size_t held = held_by_caller;
+  std::string first_with_a_host;
+  for (const auto& [name, part] : parts.answers) {
+    out += part.counts().emptying() + part.counts().ready();
+    const auto is_ready = [](const v1::RolloutHost& host) { return host.state() == v1::RolloutHost::READY; };
+    const auto is_held = [&](const v1::RolloutHost& host) { return is_ready(host) && !host.worker().empty(); };
+    const auto is_free = [&](const v1::RolloutHost& host) {
+      return is_ready(host) && host.worker().empty() && host.reason().empty();
+    };
+    // A silent cell's leases cannot be renewed.
+    if (parts.missing.contains(name)) continue;
+    held += std::ranges::count_if(part.hosts(), is_held);
+    if (first_with_a_host.empty() && part.state() == Rollout::RUNNING && std::ranges::any_of(part.hosts(), is_free))
+      first_with_a_host = name;
+  }
+  return out <= own->second.zone().limit() || (held == 0 && cell == first_with_a_host);
+}
+
 template <typename Work>
-uint32_t Steward<Work>::Appetite::wanted(const Holding& holding, bool is_running, Time now) {
-  const bool is_sated = now < sated_until;
-  if (!is_running) *this = {};
-  if (!is_running || (!is_sated && holding.taken >= holding.places)) {
+std::optional<uint32_t> Steward<Work>::Appetite::sated_at(const Holding& holding, bool is_running, Duration rest) {
+  const Time now = Time::clock::now();
+  if (!is_running || (holding.places > 0 && holding.taken >= holding.places)) sated_until = {};
+  if (now < sated_until) return most_taken = std::max(most_taken, holding.taken);
+  if (!is_running || holding.taken >= holding.places) {
     idle_since = kNever;
-    return holding.wanted;
+    return std::nullopt;
   }
-  if (!is_sated && idle_since == kNever) {
-    idle_since = now;
-    most_taken = 0;
-  }
-  most_taken = std::max(most_taken, holding.taken);
-  if (!is_sated && now - idle_since < kLongestIdle) return holding.wanted;
-  if (!is_sated) sated_until = now + kSatedFor;
+  most_taken = std::max(idle_since == kNever ? 0 : most_taken, holding.taken);
+  idle_since = std::min(idle_since, now);
+  if (now - idle_since < kLongestIdle) return std::nullopt;
+  sated_until = now + rest;
   idle_since = kNever;
-  return std::min(holding.wanted, most_taken);
+  return most_taken;
 }
 
 template <typename Work>
@@ -167,9 +186,11 @@ void Steward<Work>::tend(const std::string& cell, Client& client) {
   std::unique_lock lock(mutex_);
   note(tended, work, began);
   // Another cell may know of places that this one gave away before its store was restored.
-  if (!are_all_tried()) return;
+  if (!are_all_tried() || tended.forbidden) return;
   const std::string halt_reason = reason_to_halt_in(tended);
-  const std::optional<Holding> next = next_holding(cell, holdings(), tended.limits);
+  const Holdings all = holdings();
+  if (cell != keeper_of_limit(work.zone(), all)) tended.limits.limit.reset();
+  const std::optional<Holding> next = next_holding(cell, all, tended.limits);
   if (!next) tended.limits = {};
   if (!next && halt_reason.empty()) return;
   ++writes_;
@@ -180,6 +201,11 @@ void Steward<Work>::tend(const std::string& cell, Client& client) {
     halt.set_halt_reason(halt_reason);
     client.call(&Stub::UpdateRollout, halt);
   } catch (const Error& error) {
+    if (error.exit() == Exit::kNotAllowed) {
+      lock.lock();
+      tended.forbidden = error;
+      return;
+    }
     // Unless another command has written first, the refusal would only come again.
     const Work now = read(client, first_part_, work);
     if (error.exit() != Exit::kRefused || (halt_reason.empty() && now.zone().version() == work.zone().version())) throw;
@@ -191,7 +217,8 @@ void Steward<Work>::note(Tended& tended, Work work, Time began) {
   const Time now = Time::clock::now();
   const bool is_running = work.state() == Work::RUNNING;
   tended.holding = holding_of(work);
-  tended.holding.wanted = tended.appetite.wanted(tended.holding, is_running, now);
+  // Meanwhile each of the others can have its turn.
+  tended.holding.sated_at = tended.appetite.sated_at(tended.holding, is_running, kLongestIdle * std::ssize(cells_));
   tended.running_since = is_running ? std::min(tended.running_since, now) : kNever;
   tended.work = std::move(work);
   tended.read_at = began;
@@ -250,6 +277,14 @@ void Steward<Work>::await_round(std::unique_lock<std::mutex>& lock) {
 }
 
 template <typename Work>
+void Steward<Work>::catch_up() {
+  std::unique_lock lock(mutex_);
+  // One round reads every cell, and the next acts on that.
+  await_round(lock);
+  await_round(lock);
+}
+
+template <typename Work>
 Gathered<Work> Steward<Work>::settle() {
   std::unique_lock lock(mutex_);
   for (int rounds = 0, quiet = 0; quiet < kQuietRounds && rounds < kMostRoundsToSettle; ++rounds) {
@@ -263,28 +298,29 @@ Gathered<Work> Steward<Work>::settle() {
 
 template <typename Work>
 Gathered<Work> Steward<Work>::set(const NewLimits& limits) {
-  const std::string& first = first_part_.zone().cells(0);
   look();
   std::unique_lock lock(mutex_);
+  const std::string keeper = keeper_of_limit(first_part_.zone(), holdings());
   for (auto& [cell, tended] : cells_)
-    tended.limits = {.limit = cell == first ? limits.limit : std::nullopt, .cap_bytes_per_s = limits.cap_bytes_per_s};
+    tended.limits = {.limit = cell == keeper ? limits.limit : std::nullopt, .cap_bytes_per_s = limits.cap_bytes_per_s};
   lock.unlock();
-  Gathered<Work> seen = settle();
+  Gathered<Work> seen = settle().require_some();
   if (!seen.missing.empty()) {
     throw Error(Exit::kUnreachable,
                 describe(seen.missing) + ", so the earlier limits may still hold there; repeat this command");
   }
   lock.lock();
   const Holdings all = holdings();
-  if (!all.held.contains(first))
-    throw Error(Exit::kRefused, fmt::format("cell {} has lost its record of this, and with it the limit", first));
+  for (const auto& [cell, tended] : cells_) {
+    if (tended.forbidden) throw Error(*tended.forbidden);
+  }
   const auto has_taken_them = [&](const Holding& holding) {
     const v1::ZoneShare& share = holding.share;
     return limits.limit.value_or(share.limit()) == share.limit() &&
            limits.cap_bytes_per_s.value_or(share.cap_bytes_per_s()) == share.cap_bytes_per_s();
   };
   if (!std::ranges::all_of(all.held | std::views::values, has_taken_them) ||
-      (all.held.at(first).share.limit() > 0 && cell_in_debt(all))) {
+      (seen.answers.begin()->second.zone().limit() > 0 && cell_in_debt(all))) {
     throw Error(Exit::kFailed, "not every cell keeps to the new limits yet; repeat this command");
   }
   return seen;

@@ -18,6 +18,9 @@ inline constexpr Duration kLongestIdle = 5s;
 // Why these parts of one rollout must all halt, or empty.
 std::string reason_to_halt(const std::map<std::string, v1::Rollout>& parts);
 
+// While more hosts are out than the zone's limit, workers get one at a time, as they do in a cluster.
+bool may_hand_out_host(const std::string& cell, const Gathered<v1::Rollout>& parts, size_t held_by_caller = 0);
+
 // `Work` is v1::Drain or v1::Rollout. Each cell has a thread, so a silent one holds up no other.
 template <typename Work>
 class Steward {
@@ -29,7 +32,9 @@ class Steward {
   // The latest reading of each cell that has the work or has ended it, even if it is silent now. It first waits until
   // each cell has been tried.
   Gathered<Work> look();
-  // The same, once the cells that answer have nothing more to pass between them.
+  // Returns once each cell that answers has the limit that follows from how the others stood at this call.
+  void catch_up();
+  // As look(), once the cells that answer have nothing more to pass between them.
   Gathered<Work> settle();
   // Settles with these. Throws unless every cell has taken them.
   Gathered<Work> set(const NewLimits& limits);
@@ -42,7 +47,8 @@ class Steward {
     uint32_t most_taken = 0;
     Time sated_until{};
 
-    uint32_t wanted(const Holding& holding, bool is_running, Time now);
+    // For Holding::sated_at. It lasts for `rest`.
+    std::optional<uint32_t> sated_at(const Holding& holding, bool is_running, Duration rest);
   };
 
   struct Tended {
@@ -58,6 +64,8 @@ class Steward {
     Time running_since = kNever;
     Appetite appetite;
     NewLimits limits;
+    // The caller may only look.
+    std::optional<Error> forbidden;
   };
 
   void run(const std::stop_token& stop, const std::string& cell, Client& client);

@@ -242,6 +242,14 @@ absl::StatusOr<Calls::Write> plan_update(const Parts& parts, const v1::UpdateRol
     status.Update(yield_to_later_calls(write, changes.subjects(), seen, fleet));
     write.decides.push_back(changes.subjects());
   }
+  // A halt that came from the zone's failures ends as the cell's own would, unless the caller says that a cause is
+  // left.
+  const bool allows_more_failures = stored.limits().max_failures() > rollout->stored().limits().max_failures();
+  if (allows_more_failures && stored.has_zone() && !stored.halt_reason().empty() && request.halt_reason().empty() &&
+      stored.state() == v1::Rollout::HALTED) {
+    stored.set_state(v1::Rollout::RUNNING);
+    stored.clear_halt_reason();
+  }
   if (!request.halt_reason().empty() && rollout->state() == v1::Rollout::RUNNING) {
     stored.set_state(v1::Rollout::HALTED);
     stored.set_halt_reason(request.halt_reason());
@@ -386,7 +394,7 @@ absl::StatusOr<Calls::Write> plan_retry(const Parts& parts, const Rollout& rollo
     return refused("host {} has not failed; `baton rollout resume` tries blocked hosts again", host);
   if (!rollout.selects(fleet.hosts().at(host)))
     return refused("host {} has been removed, or no longer matches the hosts of rollout {}", host, rollout.name);
-  if (rollout.state() == v1::Rollout::CANCELLED || rollout.stored().zone().stage() == v1::ZoneShare::OVER)
+  if (rollout.state() == v1::Rollout::CANCELLED)
     return refused("rollout {} is over for good; report the host done once it is repaired", rollout.name);
   if (absl::Status status = require_steering_controllers(parts, "a retry"); !status.ok()) return status;
   Calls::Write write{.names = {host}, .about = {rollout.name}, .detail = "retry", .decides = {step_of(rollout, host)}};

@@ -83,6 +83,7 @@ void dry_run(Context& context, const v1::StartDrainRequest& request, const Selec
                 [&](Context& cell, const std::string& name) {
                   v1::StartDrainRequest own = request;
                   *own.mutable_selector() = selectors.at(name);
+                  own.mutable_limits()->set_cap_bytes_per_s(first_cap(request.limits().cap_bytes_per_s(), selectors));
                   parts.answers.at(name) = cell.client().call(&Stub::StartDrain, own);
                 });
   if (std::ranges::any_of(parts.answers | std::views::values, &Drain::vms_blocked)) context.exit = Exit::kFailed;
@@ -115,7 +116,7 @@ bool start_across_cells(Context& context, const v1::StartDrainRequest& request, 
                   *own.mutable_zone() = share;
                   own.mutable_zone()->set_cell(name);
                   own.mutable_limits()->set_parallel(0);
-                  own.mutable_limits()->set_cap_bytes_per_s(first_cap(share));
+                  own.mutable_limits()->set_cap_bytes_per_s(first_cap(share.cap_bytes_per_s(), selectors));
                   const Drain part = cell.client().call(&Stub::StartDrain, cell.dated(own));
                   if (part.has_zone() || is_over(part)) return;
                   v1::ChangeRequest cancel;

@@ -19,8 +19,8 @@ v1::ZoneShare first_share(const std::string& id, const Selectors& selectors, uin
   return share;
 }
 
-uint64_t first_cap(const v1::ZoneShare& share) {
-  return share.cap_bytes_per_s() == 0 ? 0 : std::max<uint64_t>(1, share.cap_bytes_per_s() / share.cells_size());
+uint64_t first_cap(uint64_t cap_bytes_per_s, const Selectors& selectors) {
+  return cap_bytes_per_s == 0 ? 0 : std::max<uint64_t>(1, cap_bytes_per_s / selectors.size());
 }
 
 std::string lines_on_absent(const Missing& missing, const std::vector<std::string>& without) {

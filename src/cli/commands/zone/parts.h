@@ -13,7 +13,7 @@ using Parts = Gathered<Work>;
 std::string zone_id_of(std::string_view text);
 v1::ZoneShare first_share(const std::string& id, const Selectors& selectors, uint32_t limit, uint64_t cap_bytes_per_s);
 // A cell's part of the cap until the first cell is over.
-uint64_t first_cap(const v1::ZoneShare& share);
+uint64_t first_cap(uint64_t cap_bytes_per_s, const Selectors& selectors);
 
 // Those of the share's cells that answer, and have no part.
 template <typename Work>
