@@ -87,7 +87,7 @@ void Sender::on_wake() {
   if (has_begun_ && std::exchange(owes_cancel_, false)) machine_.monitor().post({.name = "migrate_cancel"});
   if (!machine_.has_migration_ended()) return;
   machine_.shim().withdraw();
-  if (!socket_) mode_ = Mode::kIdle;
+  if (!socket_ && machine_.has_cleaned_up()) mode_ = Mode::kIdle;
 }
 
 void Sender::follow_pages() {
@@ -224,7 +224,8 @@ void Sender::start_naming_pages() {
   // Any offer is left over from an attempt that failed here.
   machine_.shim().withdraw();
   ShimLink::Sockets sockets = machine_.shim().offer();
-  pages_.emplace(machine_.memory(), memory_block_of(machine_.spec().qemu()), std::move(sockets.permits));
+  pages_.emplace(machine_.memory(), memory_block_of(machine_.spec().qemu()), std::move(sockets.permits),
+                 std::string_view(machine_.accelerator()) == kEmulation);
   socket_ = std::move(sockets.frames);
   machine_.migrate_naming_pages();
   was_queried_ = false;
