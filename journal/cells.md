@@ -43,3 +43,32 @@ Safety does not depend on what a cell is thought to want, so that part is a plai
 
 There is no directory of names; every cell is asked. So a bare name is refused while a cell is silent, since that cell may have it too. The study had proposed `CELL/NAME`. `--cell` does the same
 with no change to any command or check of names, and can also say "all but the dead one".
+
+## One plane against four cells
+
+`scripts/bench`'s three cases of `fleet.toml` ran once each, on seed 7101 and ae4c5c94. [The results](../docs/results.md#as-four-cells) have the table. **The comparison is not complete.** The machine lost 2,838 s of processor time to its host
+during the run of one plane, which was stopped at 380 s, and 1,025 s during the first run of four cells. So one plane is known only from [d6c496aa](a-fleet-at-its-peak.md#at-full-size), on a quiet machine, with nearly the same faults.
+
+| | One plane, d6c496aa | Four cells |
+| --- | --- | --- |
+| The API is back after all of one plane's controllers restart, s | 14.7 | 2.6 |
+| The share of the fleet that waits meanwhile | All | A quarter |
+| Drain over floor | 1.024 | 1.12; the struck cell 1.31, the others 1.02 to 1.05 |
+| Attempts lost | 11 | 208 |
+| The largest controller, GiB | 2.5 | 1.4; 13 for all twelve |
+| Controllers and store members | 9 | 24 |
+| Hosts that can be lost, by arithmetic | Any 11,400 | 2,850 of each cell |
+
+The quiet run is the one with a dead cell. The other three drained in 1.01 times their floors, with reads at a p99 of 36 to 39 ms (recent) and 48 to 51 (strict). There is no run without faults to hold
+those reads against, so the target of 5% is shown only for the drains.
+
+**What is not explained.** The struck cell took 1.31 times its floor, though its controllers were all away for only 3 s, and 208 attempts were lost. It took 25 s to serve a paused controller's last host. The stolen time
+may account for all of that; a quiet run of `fleet-as-four` would tell, and should come first.
+
+The restart and the size of a failure decide for cells beyond 40,000 hosts. Below that they cost machines and room, and drain no faster.
+
+**The runner needed two changes.** Cells name migrations by their own stores' revisions, so two can give the same name, and the history now says `CELL:NAME`. And with a cell dead for a minute, each of the
+hundreds of calls that waited for it tried again every 50 ms. That left the clients' process no time to finish a handshake once the cell was back, and the run hung. Waiting calls now share one rate of tries, and the first cell's
+clients have processes of their own.
+
+**For `zone.toml`**, give `--set cells=10 controllers=3`. In cells it has run only on one machine, with 8,000 hosts in five.
