@@ -67,6 +67,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [compression](compression.md): ahead of the link, on idle processors, against `virsh` with zstd
 - [cores-for-migrations](cores-for-migrations.md): an affinity, and what a guest's own work loses
 - [fast-hosts](fast-hosts.md): pages, hashing and channels at 100 Gbit/s, and how far the roofline is
+- [tls-records](tls-records.md): OpenSSL's copies, and why records of our own were turned down; pacing and channels on fast paths
 - [default-deadline](default-deadline.md): a deadline that follows the first copy, and early word of a livelock
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
 
@@ -114,7 +115,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [the-lab](the-lab.md): KVM, NFS and real reboots with no hardware, and what Debian 13 took
 - [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped
 - [full-runs](full-runs.md): each full run of the tests, and what failed in it
-- [the-manual](the-manual.md): which pages there are, and what went beside the code
+- [the-manual](the-manual.md): pages by reader, what went beside the code, and why it is little shorter
+- [prior-art](prior-art.md): what QEMU, libvirt, KubeVirt and others do
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)
 
 **The fleet, and its operators**

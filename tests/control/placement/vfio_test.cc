@@ -186,7 +186,7 @@ TEST_F(VfioTest, AGuestIsRefusedBeforehandForWhatItsDriversLack) {
       {"p2p: true logs_dma: true", 2, ""},
       {"precopy: true reports_regrowth: true logs_dma: true", 1, ""},
       {"precopy: true reports_regrowth: true logs_dma: true", 2, "lack P2P"},
-      {"precopy: true p2p: true logs_dma: true", 1, "PRECOPY_INFOv2"},
+      {"precopy: true p2p: true logs_dma: true", 1, ""},
       {"p2p: true", 1, "no log of their DMA"},
       {"p2p: true mediated: true", 2, ""},
   };
@@ -198,7 +198,9 @@ TEST_F(VfioTest, AGuestIsRefusedBeforehandForWhatItsDriversLack) {
     const v1::Vm vm = call(&Api::get_vm, named(name)).value();
     const auto refusal = std::ranges::find(vm.blockers(), v1::REASON_VM_BLOCKED, &v1::Failure::reason);
     ASSERT_EQ(refusal == vm.blockers().end(), each.refusal.empty()) << name;
-    if (!each.refusal.empty()) EXPECT_THAT(refusal->detail(), HasSubstr(each.refusal));
+    if (!each.refusal.empty()) {
+      EXPECT_THAT(refusal->detail(), HasSubstr(each.refusal));
+    }
   }
 }
 

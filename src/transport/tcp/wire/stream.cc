@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "security/identity.h"
 #include "transport/tcp/wire/frame.h"
@@ -11,8 +13,7 @@
 namespace baton::transport {
 namespace {
 
-constexpr size_t kLargestRecord = SSL3_RT_MAX_PLAIN_LENGTH;
-// More than a record's header, tag and type, so that a write always leaves room for an alert.
+// More than a record's header, tag and type, so that a write always leaves room for a KeyUpdate and an alert.
 constexpr size_t kRecordOverhead = 256;
 
 Socket& socket_of(BIO* bio) {
@@ -50,7 +51,8 @@ const BIO_METHOD* socket_method() {
 
 }  // namespace
 
-Stream::Stream(Socket socket, TlsSession tls) : socket_(std::move(socket)), tls_(std::move(tls)) {
+Stream::Stream(Socket socket, TlsSession tls, uint64_t records_a_key)
+    : socket_(std::move(socket)), tls_(std::move(tls)), records_a_key_(records_a_key) {
   if (!tls_) return;
   BIO* bio = BIO_new(socket_method());
   BATON_CHECK(bio);
@@ -100,14 +102,34 @@ void Stream::expect(size_t bytes) {
   socket_.wake_for(std::clamp<size_t>(owed, 1, kMostToWaitFor));
 }
 
-size_t Stream::write(std::span<const std::byte> from) {
-  if (!tls_) return socket_.write(from);
-  const size_t size = std::min(from.size(), kLargestRecord);
-  if (socket_.write_room() < size + kRecordOverhead) return 0;
+size_t Stream::write(Pieces pieces) {
+  size_t size = 0;
+  for (const std::span<const std::byte> piece : pieces) size += piece.size();
+  BATON_CHECK(size <= kLargestWrite);
+  if (size == 0 || socket_.write_room() < size + kRecordOverhead) return 0;
+  if (!tls_) {
+    for (const std::span<const std::byte> piece : pieces) socket_.write(piece);
+  } else if (pieces.size() == 1) {
+    write_record(pieces.front());
+  } else {
+    // A record costs more than a copy of a page does.
+    alignas(64) std::array<std::byte, kLargestWrite> gathered;
+    std::byte* end = gathered.data();
+    for (const std::span<const std::byte> piece : pieces) end = std::copy_n(piece.data(), piece.size(), end);
+    write_record(std::span{gathered}.first(size));
+  }
+  return size;
+}
+
+void Stream::write_record(std::span<const std::byte> content) {
+  if (++records_written_ % records_a_key_ == 0) {
+    if (SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) throw ConnectionError("TLS failed: no new key");
+  }
   size_t count = 0;
-  const int result = SSL_write_ex(tls_.get(), from.data(), size, &count);
-  if (result != 1) throw_unless_starved(result);
-  return count;
+  const int result = SSL_write_ex(tls_.get(), content.data(), content.size(), &count);
+  if (result == 1) return;
+  throw_unless_starved(result);
+  throw ConnectionError("TLS failed: a message of the peer's is incomplete");
 }
 
 // Leaves the thread's error queue empty, or its next connection would be blamed for what is in it.

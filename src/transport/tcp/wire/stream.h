@@ -14,7 +14,13 @@ namespace baton::transport {
 // Methods throw ConnectionError.
 class Stream {
  public:
-  Stream(Socket socket, TlsSession tls);
+  using Pieces = std::span<const std::span<const std::byte>>;
+  static constexpr size_t kLargestWrite = SSL3_RT_MAX_PLAIN_LENGTH;
+  // RFC 8446 allows a key of AES-GCM 2^24.5 full records, or 360 GiB, and OpenSSL never replaces one by itself. A
+  // channel can carry more than that of one large guest.
+  static constexpr uint64_t kRecordsAKey = uint64_t{1} << 24;
+
+  Stream(Socket socket, TlsSession tls, uint64_t records_a_key = kRecordsAKey);
   // OpenSSL points at the socket.
   Stream(Stream&&) = delete;
 
@@ -29,15 +35,19 @@ class Stream {
 
   // These return 0 if the socket must first receive, or flush.
   size_t read(std::span<std::byte> into);
-  size_t write(std::span<const std::byte> from);
+  // Takes all of the pieces or none, as one TLS record. They may come to kLargestWrite.
+  size_t write(Pieces pieces);
   // Once `read` has returned 0: nothing is of use until this much more can be read.
   void expect(size_t bytes);
 
  private:
+  void write_record(std::span<const std::byte> content);
   void throw_unless_starved(int result) const;
 
   Socket socket_;
   TlsSession tls_;
+  const uint64_t records_a_key_;
+  uint64_t records_written_ = 0;
   // What OpenSSL holds of a record that is not yet whole.
   size_t partial_record_ = 0;
 };
