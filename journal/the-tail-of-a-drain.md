@@ -69,3 +69,6 @@ In a later run of `slow-devices` (1.77 times its floor, on a busy machine), no V
 
 On seed 3 one destination got seven VMs and another five. Four more seeds took 3.34 to 3.46. The last two rows also reported each doubling of the link's rate at once.
 That was dropped, since it left a host's migrations 0.397 of a link beside tenants in one simulated test, where 0.4 is required.
+
+The real workload then took 1.68, 1.42 and 1.67 times its floor on a quiet machine (691fd8a4), against 1.54 to 1.75 on other seeds before. **That shows no clear gain**, and the two slow runs were not traced.
+The simulator's fleet lacks the four VMs that are refused. Each host's first attempt may be one of those, so we would look there first.

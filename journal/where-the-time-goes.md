@@ -62,3 +62,38 @@ Both are known issues.
 
 - In run 61000 **one pause took 398 ms, over its budget of 300**. Its source had given the VM up after 72 ms, and did nothing more for 320 ms, while a quarter of the cores' time was being taken away.
 - All 15 attempts that run 61003 lost were redirections from a destination that "receives slowly", though the destinations were equal. So were 6 of the 13 in run 61000. The other 7 ended because a pause would not have fitted its budget.
+
+## With one chunk in flight
+
+The same machine type and script, after [that change and a cheaper start](one-chunk-in-flight.md). These are all three runs of 691fd8a4, whose `journal/x/final` made them in turn with 0.3.0.
+The machine's memory had been touched once beforehand, in place of a warm-up. Almost nothing was stolen, so they compare best with seeds 61001 and 61002 above.
+
+| | Seed 67101 | 67102 | 67103 |
+| --- | --- | --- | --- |
+| **The drain, s** | **44.1** | **44.4** | **44.2** |
+| The limit; the floor, s | 41.7; 38.6 | 41.9; 38.8 | 41.0; 37.9 |
+| **Over the limit**; over the floor | **1.06**; 1.14 | **1.06**; 1.15 | **1.08**; 1.17 |
+| The source has its order | 2.1, 2.3, 2.4 | 2.0, 2.1, 2.4 | 2.1, 2.3, 2.4 |
+| The destination is ready | 2.4, 2.6, 3.9 | 2.3, 2.6, 3.7 | 2.5, 2.8, 3.5 |
+| Precopy is over | 39.6, 42.4, 44.1 | 39.4, 42.2, 44.4 | 40.1, 42.4, 44.2 |
+| The VMs run elsewhere | 39.6, 42.4, 44.1 | 39.4, 42.2, 44.4 | 40.1, 42.4, 44.2 |
+| **The long tail, s** | **1.7** | **2.2** | **1.8** |
+| One VM's wait for its order, s | 1.1, 2.3 | 1.0, 2.1 | 1.2, 2.3 |
+| Its wait for the destination, s | 0.3, 1.1 | 0.2, 0.8 | 0.3, 1.2 |
+| Its precopy, s | 28, 41 | 28, 41 | 28, 41 |
+| Its pause, ms | 16, 31 | 16, 29 | 16, 32 |
+| One call of the API, ms | 37, 277 | 37, 267 | 37, 266 |
+| Attempts lost | 0 | 0 | 0 |
+| *Until 90% had finished:* | | | |
+| Cores computing | 86% | 86% | 86% |
+| Cores taken away by the machine's host | 0% | 0% | 0% |
+| Cores idle with a disk request pending; idle | 1%; 13% | 1%; 13% | 1%; 13% |
+| The sources' uplinks sending; in the first 2 s | 91%; 45% | 92%; 50% | 92%; 35% |
+| The sources' own links sending | 28% | 28% | 28% |
+| The shared disk busy | 57% | 56% | 54% |
+| A source agent's main thread: computing; **waiting for a core** | 7%; **25%** | 6%; **25%** | 7%; **25%** |
+| A destination agent's: computing; waiting for a core | 5%; 18% | 5%; 18% | 5%; 18% |
+| *In the tail:* cores idle; the fullest uplink sending | 73%; 60% | 73%; 85% | 76%; 62% |
+
+The drain misses its limit by 2.5 to 3.2 s, where the two quiet runs above missed it by 4. **The picture has not changed**: agents still wait for a core almost four times as long as they compute.
+For the rack that finished last, the first two seconds cost 1.0 to 1.4 s, the middle 0.8 to 1.2, and the tail 0.3 to 0.7. Neither the start nor the tail was attacked directly.
