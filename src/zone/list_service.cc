@@ -100,6 +100,10 @@ v1::ZoneListResponse ListService::list(const v1::ZoneListRequest& request) {
     };
   }
   cli::Gathered<Page> found = cli::gather_all(calls);
+  // A cell that had more to list may have been restored since.
+  for (const auto& [cell, token] : cursor.tokens()) {
+    if (!token.empty() && !found.answers.contains(cell)) found.missing.try_emplace(cell, found.not_found);
+  }
   if (request.require_all() && !found.missing.empty()) throw Error(Exit::kUnreachable, cli::describe(found.missing));
   // Later on, the list is worth ending even if the last cell has just fallen silent.
   if (request.page_token().empty()) found = std::move(found).require_some();

@@ -286,5 +286,19 @@ TEST(Halts, FollowAnyCellsOrTheFailuresOfAll) {
   EXPECT_EQ(reason_for({"failures: 1", "state: PAUSED failures: 1"}), "");
 }
 
+TEST(Shares, ACommandThatHasNeverReadACellLeavesWhatWasWithheldForIt) {
+  Model zone(6, {9, 9, 9});
+  zone.settle();
+  for (const char* cell : {"a", "b", "c"}) zone.fill(cell);
+  zone.settle({.limit = 2});
+  for (const char* cell : {"b", "b", "c", "c"}) zone.finish_one(cell);
+  zone.settle();
+  ASSERT_EQ(zone.most_out(), 2);
+
+  const uint32_t out_in_silent_cell = zone.cells.held.extract("a").mapped().taken;
+  zone.settle();
+  EXPECT_EQ(out_in_silent_cell + zone.most_out(), 2);
+}
+
 }  // namespace
 }  // namespace baton::cli

@@ -6,6 +6,7 @@ import grpc
 import pytest
 from support.api import channel
 from support.cluster import PATIENCE_S, baton, eventually
+from support.store import restore
 from workload.messages import generated
 
 pb = generated("v1.zone_service")
@@ -45,6 +46,16 @@ def test_a_list_has_every_cell_or_names_those_that_it_lacks(zone):
     last = call(hosts=hosts, page_token=first.next_page_token)
     assert list(first.missing_cells) == list(last.missing_cells) == ["cell-1"]
     assert {cell for cell, _ in hosts_in(first) + hosts_in(last)} == {"cell-0"}
+
+
+def test_a_cell_that_loses_the_rollout_between_two_pages_is_missing(zone, tmp_path):
+    zone.cells[1].run("cluster", "backup", tmp_path / "backup")
+    zone.run("rollout", "start", "kernel", "--all")
+    call, hosts = lister(zone), {"rollout": "kernel", "page": {"size": 2}}
+    first = call(rollout_hosts=hosts)
+    restore(zone.cells[1], tmp_path / "backup")
+    eventually(lambda: not call(racks={}).missing_cells, "the cell to be back")
+    assert list(call(rollout_hosts=hosts, page_token=first.next_page_token).missing_cells) == ["cell-1"]
 
 
 def test_bad_requests_and_other_roles_are_refused(zone):

@@ -69,6 +69,13 @@ ZoneShare::Stage stage_of(const ZoneShare& own, const Holdings& all) {
   return std::max(own.stage(), ZoneShare::STARTED);
 }
 
+// What a cell holds and keeps unused may be for one that this command has never read, and so stays as it is.
+int64_t withheld_for_unread(const Holding& own, const Holdings& all) {
+  const bool are_all_known = std::cmp_equal(all.held.size() + all.gone.size(), own.share.cells_size());
+  if (are_all_known || own.share.stage() == ZoneShare::STARTING || own.share.limit() == 0) return 0;
+  return std::max<int64_t>(0, balance(own.share) - own.places);
+}
+
 // If the first cell has lost its record, the change counts as that cell's gift, or as one to it.
 void change_limit(ZoneShare& share, uint32_t limit) {
   if (!is_first(share) && limit > share.limit()) (*share.mutable_received())[share.cells(0)] += limit - share.limit();
@@ -171,13 +178,14 @@ std::optional<Holding> next_holding(const std::string& cell, const Holdings& all
   if (share.stage() != ZoneShare::STARTING && share.limit() > 0) {
     const bool has_new_places =
         is_first(share) && (before.share.stage() == ZoneShare::STARTING || share.limit() > before.share.limit());
+    const int64_t withheld = withheld_for_unread(before, all);
     if (const std::optional<std::string> debtor = cell_in_debt(after)) {
       pay(*debtor, own, after);
-    } else {
+    } else if (withheld == 0) {
       give_spare_places(own, has_new_places ? before.places : balance(share), after, need_of);
       give_spare_places(own, balance(share), after, &Holding::wanted);
     }
-    own.places = std::max<int64_t>(0, balance(share) - overuse_beside(cell, after));
+    own.places = std::max<int64_t>(0, balance(share) - std::max(withheld, overuse_beside(cell, after)));
   }
   own.cap_bytes_per_s = cap_of(own, all, share.cap_bytes_per_s() != before.share.cap_bytes_per_s());
 

@@ -140,6 +140,11 @@ std::string wait_of(const Rollout& rollout, const Names& stuck, v1::Rollout& vie
   if (!stuck.empty()) return wait_for_stuck_hosts(rollout, stuck, context);
   const v1::Rollout::Counts& counts = view.counts();
   if (view.awaits_tenants()) return next.tenants;
+  for (const std::string& host : rollout.hosts_in[RolloutHost::EMPTYING]) {
+    const Drain* drain = context.fleet.drain(rollout.step(host).record.drain());
+    if (drain && drain->stored().state() == v1::Drain::PAUSED)
+      return fmt::format("an operator to resume drain {}, which empties {}", drain->name, host);
+  }
   if (counts.emptying() > 0) return "";
   if (counts.ready() > 0) return wait_for_workers(rollout, context);
   if (counts.pending() == 0 && !rollout.awaiting_retry.empty())

@@ -72,6 +72,15 @@ TEST_F(RolloutLimitsTest, TheAnswerCountsAHostThatWasBegunWhileItsControllerLagg
   EXPECT_EQ(held, 2);
 }
 
+TEST_F(RolloutLimitsTest, ItSaysWhenItWaitsForADrainThatAnOperatorHasPaused) {
+  add_fleet(3, 1, 1);
+  start("max_hosts: 1");
+  EXPECT_EQ(shown().waiting_for(), "");
+  const std::string drain = call(&Api::list_drains, "")->drains(0).name();
+  call(&Api::pause_drain, named(drain)).value();
+  EXPECT_THAT(shown().waiting_for(), testing::HasSubstr("resume drain " + drain));
+}
+
 TEST_F(RolloutLimitsTest, NoHostIsBegunOnceALimitOfZeroIsConfirmed) {
   add_fleet(40, 1, 0);
   call(&Api::start_rollout, kAll + zone(0) + "limits { max_hosts: 0 }").value();
