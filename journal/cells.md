@@ -36,7 +36,8 @@ Safety does not depend on what a cell is thought to want, so that part is a plai
   others went on filling their own shares, to 4 out of 1. Having them give places to that cell was the first idea, but one gift on its way then covered two cells' excess. So the accounts are left alone, and each cell
   lowers its own limit by what the others overuse. That alone still lost a race of 0.4 s between a death and a report, so a worker has the limits brought up to date before it reports.
 - **That what the others overuse can always be worked out again.** A command that started while the overusing cell was silent knew nothing of it, and raised the others' limits. While any cell is unread,
-  places that a cell holds and keeps unused now stay so, and are not given away.
+  places that a cell holds and keeps unused now stay so, and are not given away. So they do while a reading of another cell is older than the cell's last write:
+  a worker with a reading of 200 ms ago undid a lowered limit in one run of six.
 - **That a cell which left places idle could be passed over for two minutes.** With nobody else wanting them, a drain ran out of time beside an unused place.
 - **That "over in every cell" was final.** A retry of a failed host undoes it.
 - **One loop over all cells.** A dead cell's calls take seconds, which would cost the other cells' workers their leases. Each cell has a thread.

@@ -286,6 +286,20 @@ TEST(Halts, FollowAnyCellsOrTheFailuresOfAll) {
   EXPECT_EQ(reason_for({"failures: 1", "state: PAUSED failures: 1"}), "");
 }
 
+TEST(Shares, AReadingFromBeforeALimitWasLoweredDoesNotUndoThat) {
+  Model zone(4, {9, 9});
+  zone.settle();
+  for (const char* cell : {"a", "b"}) zone.fill(cell);
+  const Holding earlier = zone.cells.held.at("a");
+  zone.settle({.limit = 2});
+  const uint32_t lowered = zone.cells.held.at("b").places;
+  ASSERT_LT(lowered, 2);
+
+  zone.cells.held.at("a") = earlier;
+  zone.cells.held.at("b").version_seen_at = earlier.read_at + 1ms;
+  EXPECT_EQ(next_holding("b", zone.cells).value_or(zone.cells.held.at("b")).places, lowered);
+}
+
 TEST(Shares, ACommandThatHasNeverReadACellLeavesWhatWasWithheldForIt) {
   Model zone(6, {9, 9, 9});
   zone.settle();

@@ -69,10 +69,15 @@ ZoneShare::Stage stage_of(const ZoneShare& own, const Holdings& all) {
   return std::max(own.stage(), ZoneShare::STARTED);
 }
 
-// What a cell holds and keeps unused may be for one that this command has never read, and so stays as it is.
+// Whoever made a cell keep places unused may have known more of the others than this command does. So that stays as it
+// is until this command has read them all since.
 int64_t withheld_for_unread(const Holding& own, const Holdings& all) {
   const bool are_all_known = std::cmp_equal(all.held.size() + all.gone.size(), own.share.cells_size());
-  if (are_all_known || own.share.stage() == ZoneShare::STARTING || own.share.limit() == 0) return 0;
+  const auto is_older = [&](const Holding& other) {
+    return other.share.cell() != own.share.cell() && other.answers && other.read_at < own.version_seen_at;
+  };
+  if (are_all_known && std::ranges::none_of(all.held | std::views::values, is_older)) return 0;
+  if (own.share.stage() == ZoneShare::STARTING || own.share.limit() == 0) return 0;
   return std::max<int64_t>(0, balance(own.share) - own.places);
 }
 

@@ -20,6 +20,7 @@
 #include <string>
 #include <vector>
 
+#include "base/units.h"
 #include "baton/v1/zone.pb.h"
 
 namespace baton::cli {
@@ -39,6 +40,9 @@ struct Holding {
   bool is_over = false;
   // False if the reading is an old one, and the cell has been silent since.
   bool answers = true;
+  // When the reading began, and when this command first had one of this version.
+  Time read_at{};
+  Time version_seen_at{};
 };
 
 struct Holdings {

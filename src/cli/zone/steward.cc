@@ -216,7 +216,11 @@ template <typename Work>
 void Steward<Work>::note(Tended& tended, Work work, Time began) {
   const Time now = Time::clock::now();
   const bool is_running = work.state() == Work::RUNNING;
+  const bool is_new = !tended.work || tended.holding.share.version() != work.zone().version();
+  const Time version_seen_at = is_new ? now : tended.holding.version_seen_at;
   tended.holding = holding_of(work);
+  tended.holding.read_at = began;
+  tended.holding.version_seen_at = version_seen_at;
   // Meanwhile each of the others can have its turn.
   tended.holding.sated_at = tended.appetite.sated_at(tended.holding, is_running, kLongestIdle * std::ssize(cells_));
   tended.running_since = is_running ? std::min(tended.running_since, now) : kNever;
