@@ -19,7 +19,7 @@ The hardest passages gave a rule in private words and left out the problem that 
 
 ## What it came to
 
-`docs/` has 43 pages and about 61,500 words. Only `results.md` has over 2,500. The README went from 1,540 words to 1,090.
+`docs/` has 43 pages and about 62,000 words. Only `results.md` has over 2,500. The README went from 1,540 words to about 1,100.
 
 **The aim of 38,000 to 45,000 words was missed.** The wrong guess was that much of the manual was repetition or detail for developers. About 10,000 words were the latter, and moved.
 Reasons, a list of alerts, the steps of installation and the page of known issues added nearly half of that back. Nearly all the rest states a promise, a limit or a step that an operator can meet,
