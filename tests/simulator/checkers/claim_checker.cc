@@ -5,32 +5,30 @@
 
 namespace baton::simulator {
 
-uint64_t ClaimChecker::newest_number(const VmName& vm) const {
-  // Not by Series, which is among what this checks. The floor is always the number of a claim.
-  uint64_t number = floor_of(vm);
-  for (uint64_t next = 0;; number = next) {
-    next = storage::number_after(number, claim(vm, number).sealed());
-    if (!world_.files.contains(storage::numbered(storage::claims_folder(vm), next))) return number;
+// Not by Series or the floor, which are among what this checks. A late link to a freed number changes nothing here.
+const ClaimChecker::Claims& ClaimChecker::catch_up(const std::string& folder) {
+  Claims& known = claims_by_folder_[folder];
+  known.try_emplace(0);
+  for (;;) {
+    const auto& [number, newest] = *known.rbegin();
+    const uint64_t next = storage::number_after(number, newest.sealed());
+    const auto file = world_.files.find(storage::numbered(folder, next));
+    if (file == world_.files.end()) return known;
+    storage::from_text(file->second, known[next]);
   }
 }
 
-uint64_t ClaimChecker::floor_of(const VmName& vm) const {
-  const auto floor = world_.files.find(storage::claims_folder(vm) + '/' + storage::kFloorName);
-  return floor == world_.files.end() ? 0 : floor->second.size();
-}
-
-claims::Claim ClaimChecker::claim(const VmName& vm, uint64_t number) const {
-  claims::Claim claim;
-  if (number > 0) storage::from_text(world_.files.at(storage::numbered(storage::claims_folder(vm), number)), claim);
-  return claim;
+const claims::Claim& ClaimChecker::newest_claim(const VmName& vm) {
+  return catch_up(storage::claims_folder(vm)).rbegin()->second;
 }
 
 void ClaimChecker::on_run(const Place& place, const model::Snapshot& /*state*/, std::string_view from) {
-  const uint64_t newest = newest_number(place.vm);
+  const Claims& all = catch_up(storage::claims_folder(place.vm));
+  const uint64_t newest = all.rbegin()->first;
   const uint64_t at_last_run = std::exchange(newest_at_last_run_[place], newest);
-  for (uint64_t number = from == "resume" ? std::max(at_last_run, floor_of(place.vm)) : newest; number <= newest;
-       number = storage::number_after(number, claim(place.vm, number).sealed())) {
-    if (std::ranges::count(claim(place.vm, number).holders(), place.host.value, &claims::Holder::host) > 0) continue;
+  for (auto each = all.find(from == "resume" ? at_last_run : newest); each != all.end(); ++each) {
+    const auto& [number, claim] = *each;
+    if (std::ranges::count(claim.holders(), place.host.value, &claims::Holder::host) > 0) continue;
     world_.log.violate("claims", "{} runs {} from {}, though claim {} leaves it out", place.host.value, place.vm.value,
                        from, number);
   }
@@ -38,7 +36,7 @@ void ClaimChecker::on_run(const Place& place, const model::Snapshot& /*state*/, 
 
 void ClaimChecker::on_stop(const Place& place, const model::Snapshot& /*state*/, AttemptNumber attempt) {
   if (attempt.value != 0) return;
-  const claims::Claim newest = claim(place.vm, newest_number(place.vm));
+  const claims::Claim& newest = newest_claim(place.vm);
   const bool named = std::ranges::count(newest.holders(), place.host.value, &claims::Holder::host) > 0;
   if (!named && !newest.holders().empty()) return;
   world_.log.violate("claims", "{} suspended {}, though no other host has taken its claim", place.host.value,
@@ -50,7 +48,7 @@ void ClaimChecker::on_vm_record(const cluster::VmRecord& before, const cluster::
   const bool moved = before.has_attempt() && after.has_ending() && !after.ending().has_failure();
   if (!moved || records_lost_) return;
   const VmName vm{after.name()};
-  const claims::Claim newest = claim(vm, newest_number(vm));
+  const claims::Claim& newest = newest_claim(vm);
   if (newest.holders_size() < 2 || newest.holders(1).token() == 0) return;
   world_.log.violate("claims", "{} is recorded as moved, and its claim still names both hosts", vm.value);
 }

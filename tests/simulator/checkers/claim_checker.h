@@ -12,18 +12,23 @@ class ClaimChecker : public Witness {
   explicit ClaimChecker(World& world) : world_(world) { world.witnesses.add(*this); }
 
  private:
+  // By number. The first is number 0, which is empty.
+  using Claims = std::map<uint64_t, claims::Claim>;
+
   void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;
   void on_stop(const Place& place, const model::Snapshot& state, AttemptNumber attempt) override;
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
   void on_claim_refused(const Place& place) override;
+  void on_deleting_claims(const std::string& folder) override { catch_up(folder); }
   void on_disks_swapped() override { records_lost_ = true; }
 
-  uint64_t newest_number(const VmName& vm) const;
-  uint64_t floor_of(const VmName& vm) const;
-  claims::Claim claim(const VmName& vm, uint64_t number) const;
+  // Returns every claim that the folder has had, whether or not it has been deleted since.
+  const Claims& catch_up(const std::string& folder);
+  const claims::Claim& newest_claim(const VmName& vm);
 
   World& world_;
   bool records_lost_ = false;
+  std::map<std::string, Claims> claims_by_folder_;
   std::map<Place, uint64_t> newest_at_last_run_;
 };
 

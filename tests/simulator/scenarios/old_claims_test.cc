@@ -65,5 +65,35 @@ TEST(OldClaims, AStartWhoseClaimLandsAfterItsNumberWasFreedDoesNotRun) {
   EXPECT_EQ(late.vms().find(vm), nullptr);
 }
 
+// The claims are forged: host-0 runs the VM under the first, and resumes it under the third, once the others have gone.
+std::optional<std::string> verdict_on_a_resume(size_t second_holder) {
+  Scenario scenario;
+  scenario.fleet.hosts.resize(2, {.link = Rate::of(100_MiB, 1s)});
+  World world(scenario.fleet, /*seed=*/1);
+  ClaimChecker checker(world);
+  const Place place{HostName{host_name(0)}, vm_name(0)};
+  const std::string folder = storage::claims_folder(place.vm);
+  const auto write_claim = [&](uint64_t number, size_t holder) {
+    claims::Claim claim;
+    claim.add_holders()->set_host(host_name(holder));
+    world.files[storage::numbered(folder, number)] = storage::to_text(claim);
+  };
+  write_claim(1, 0);
+  world.witnesses.tell(&Witness::on_run, place, model::Snapshot{}, "boot");
+  write_claim(2, second_holder);
+  write_claim(3, 0);
+  world.files[folder + '/' + storage::kFloorName].resize(1);
+  world.hosts[0].storage().delete_claims_before(folder, 3);
+  world.run_for(1s);
+  EXPECT_FALSE(world.files.contains(storage::numbered(folder, 2)));
+  world.witnesses.tell(&Witness::on_run, place, model::Snapshot{}, "resume");
+  return world.log.violation();
+}
+
+TEST(OldClaims, ThatHaveBeenDeletedStillCountAgainstAResume) {
+  EXPECT_EQ(verdict_on_a_resume(/*second_holder=*/0), std::nullopt);
+  EXPECT_TRUE(verdict_on_a_resume(/*second_holder=*/1).value_or("").ends_with("though claim 2 leaves it out"));
+}
+
 }  // namespace
 }  // namespace baton::simulator

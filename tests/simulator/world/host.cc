@@ -42,7 +42,7 @@ Host::Host(Surroundings around, host::Options agent, model::Options vms, Rate li
       vm_executor_(around.queue),
       node_{.name = name_.value, .executor = agent_executor_, .rate = link},
       vms_(vm_executor_, *this, with_faults(std::move(vms))),
-      storage_(around.files, around.queue, agent_executor_, ~seed) {
+      storage_(around.files, around.queue, agent_executor_, around.witnesses, ~seed) {
   around_.hosts[node_.name].node = &node_;
   machine_.install(name_.value);
 }

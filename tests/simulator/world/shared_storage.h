@@ -4,6 +4,7 @@
 #include "storage/memory_storage.h"
 #include "tests/simulator/world/executor.h"
 #include "tests/simulator/world/random.h"
+#include "tests/simulator/world/witness.h"
 
 namespace baton::simulator {
 
@@ -16,8 +17,13 @@ class SharedStorage final : public storage::MemoryStorage {
     double unknown = 0;
   };
 
-  SharedStorage(Files& files, model::EventQueue& queue, Executor& agent, uint64_t seed)
-      : MemoryStorage(files), server_(queue), agent_(agent), random_(seed) {}
+  SharedStorage(Files& files, model::EventQueue& queue, Executor& agent, const Witnesses& witnesses, uint64_t seed)
+      : MemoryStorage(files), server_(queue), agent_(agent), witnesses_(witnesses), random_(seed) {}
+
+  void delete_claims_before(std::string folder, uint64_t number) override {
+    witnesses_.tell(&Witness::on_deleting_claims, folder);
+    MemoryStorage::delete_claims_before(std::move(folder), number);
+  }
 
   // While it is held, calls hang. They take effect afterwards, even if their host has lost power meanwhile.
   Executor& server() { return server_; }
@@ -35,6 +41,7 @@ class SharedStorage final : public storage::MemoryStorage {
 
   Executor server_;
   Executor& agent_;
+  const Witnesses& witnesses_;
   Random random_;
 };
 

@@ -43,6 +43,9 @@ class Witness {
   // A source has handed a chunk that is not padding to the network.
   virtual void on_state_sent(const Place& /*place*/, Bytes /*bytes*/) {}
 
+  // A host is about to ask the storage to delete old claims in this folder.
+  virtual void on_deleting_claims(const std::string& /*folder*/) {}
+
   // The store has committed a write. A record that is new was empty before.
   virtual void on_vm_record(const cluster::VmRecord& /*before*/, const cluster::VmRecord& /*after*/) {}
   virtual void on_migration(const v1::Migration& /*before*/, const v1::Migration& /*after*/) {}
