@@ -198,7 +198,7 @@ TEST_F(VfioTest, AGuestIsRefusedBeforehandForWhatItsDriversLack) {
     const v1::Vm vm = call(&Api::get_vm, named(name)).value();
     const auto refusal = std::ranges::find(vm.blockers(), v1::REASON_VM_BLOCKED, &v1::Failure::reason);
     ASSERT_EQ(refusal == vm.blockers().end(), each.refusal.empty()) << name;
-    if (!each.refusal.empty()) EXPECT_THAT(refusal->detail(), HasSubstr(each.refusal));
+    EXPECT_THAT(each.refusal.empty() ? "" : refusal->detail(), HasSubstr(each.refusal));
   }
 }
 

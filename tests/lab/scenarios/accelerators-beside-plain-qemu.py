@@ -67,13 +67,13 @@ def under_baton() -> None:
         for moment in MOMENTS:
             for to in ("host-0", "host-1"):
                 version = "10" if guest.host == "host-0" else "11.1"
-                if moment == "in turn, for ever" and to == guest.host:
-                    continue
                 guest.steer(**settings_for(moment, "Baton"))
                 if moment == "in turn, for ever":
                     failure = guest.migrate(to, "--deadline", f"{DEADLINE_S}s")["failure"]
                     assert failure["reason"] == "REASON_STALLED"
                     outcome = failure["detail"]
+                    guest.steer()
+                    guest.move(to)
                 else:
                     counts = guest.move(to)["tally"]
                     outcome = (

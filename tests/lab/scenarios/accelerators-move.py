@@ -1,9 +1,11 @@
 """Guests with test accelerators go round the hosts, between QEMU 10 and 11.1, while a device regrows at each moment in
 turn. No move may fail, send anything again, or have a load in its pause. The devices check their streams, the guest
-checks their registers and DMA, and both hosts compare its memory. For the long run: --moves 300 --devices 8 --guests 2."""
+checks their registers and DMA, and both hosts compare its memory. For the long run: --moves 300 --devices 8 --guests 3."""
 
 import argparse
 import collections
+import contextlib
+import threading
 
 from lab.accelerated_guest import USUAL, an_accelerated_guest, mismatches, next_host, offer, summary_of
 from lab.commands import each
@@ -19,10 +21,14 @@ MOMENTS = {
     "after the last query": ("regrow_on_own_p2p", 1, True),
 }
 totals: dict[str, collections.Counter[str]] = collections.defaultdict(collections.Counter)
+# Guests that boot in turn are mostly on different hosts afterwards.
+booting = threading.Lock()
 
 
 def go_round(name: str, devices: int, moves: int) -> None:
-    with an_accelerated_guest(name, devices) as guest:
+    with contextlib.ExitStack() as stack:
+        with booting:
+            guest = stack.enter_context(an_accelerated_guest(name, devices))
         for move in range(moves):
             moment, (setting, value, undoes_a_pause) = list(MOMENTS.items())[move % len(MOMENTS)]
             guest.steer(**{setting: {-move % devices: value}})

@@ -23,7 +23,8 @@ struct registers {
 
 // HELLO, INITIAL_END and SEAL have no body. The others have one block.
 struct header {
-	u32 kind, index, version;
+	// `made_at` is in the source's jiffies.
+	u32 kind, index, version, made_at;
 	struct registers registers;
 };
 
@@ -67,7 +68,9 @@ struct accel {
 	u32 loaded_generation, loads;
 	// When its initial state was last read to the end, when it stopped running, and when it last finished a load.
 	unsigned long read_at, stopped_at, loaded_at;
-	// On a destination: that load had not ended when the source's device stopped running.
+	// On a destination: how far its clock is ahead of the source's, plus the quickest journey of any record.
+	u32 clock_lead;
+	// And whether that load ended after the source's device had stopped running.
 	bool loaded_in_pause;
 	// The pages of the ring that it has written since its log was last read.
 	unsigned long written;

@@ -34,7 +34,7 @@ static void put_record(struct accel *a, enum kind kind, u32 index, u32 version)
 {
 	u64 word;
 
-	a->record.header = (struct header){ kind, index, version, a->registers };
+	a->record.header = (struct header){ kind, index, version, jiffies, a->registers };
 	a->at = 0;
 	a->length = size_of(kind);
 	word = key_of(&a->record.header);
@@ -82,7 +82,7 @@ static bool next_record(struct accel *a)
 		put_record(a, FINAL, a->final_done++, a->registers.sum);
 	} else if (last && !a->sealed) {
 		a->sealed = true;
-		put_record(a, SEAL, jiffies_to_msecs(jiffies - a->stopped_at), digest(a));
+		put_record(a, SEAL, a->stopped_at, digest(a));
 	} else {
 		return false;
 	}
@@ -169,6 +169,8 @@ static bool load_record(struct accel *a)
 	}
 	if (a->sealed || a->greeted == (h->kind == HELLO))
 		return false;
+	if (h->kind == HELLO || (s32)(jiffies - h->made_at - a->clock_lead) < 0)
+		a->clock_lead = jiffies - h->made_at;
 	switch (h->kind) {
 	case HELLO:
 		a->greeted = true;
@@ -196,8 +198,8 @@ static bool load_record(struct accel *a)
 	case FINAL:
 		return h->index == a->final_done++;
 	case SEAL:
-		// Its index is how long the source's device had been stopped.
-		a->loaded_in_pause = jiffies_to_msecs(jiffies - a->loaded_at) < h->index;
+		// Its index is when the source's device stopped.
+		a->loaded_in_pause = (s32)(a->loaded_at - a->clock_lead - h->index) > 0;
 		a->registers = h->registers;
 		a->sealed = h->version == digest(a) && a->final_done == a->set.final_blocks &&
 			    a->loaded_generation == h->registers.generation;
