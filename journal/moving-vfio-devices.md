@@ -46,4 +46,33 @@ The cost is that Baton must keep QEMU's orders itself. They were read in QEMU 10
 - The next moves, from 10.0.13 to 11.1.4, were rejected, and the devices were the first suspect. It was `virtio-rng`: since 10.0.13 every virtio queue has 1,024 entries, and 11.1 refuses more than its own.
   That holds for any guest that booted on such a QEMU, so the lab's boot on 11.1, and go to 10 and back.
 - Debian's kernel lacks the bitmap through which a driver reports its DMA log, so the test driver answers that ioctl itself. QEMU's side of it is the real one.
+- The test driver's first way to see a load in the pause missed one under plain QEMU, whose socket had buffered the rest of the stream. It now compares the two hosts' clocks, and sees that one.
+- The first kills "after the grant" all hit the setup, since a device passes through `STOP` and `RUNNING_P2P` on its way to `RESUMING` too. That each took two attempts gave it away.
 - The lab could switch a host on before its last emulator had let go of its files, and the host then stayed off.
+
+## In the lab
+
+All on three emulated hosts, one with QEMU 10.0.13 and two with 11.1.4, on a machine at a load of 35 to 120. The programs were built on Debian 12 and copied into one lab that stayed up,
+so these scenarios have not been run by `scripts/lab test`. The budget was 10 s, or 20 for the kills. No guest or host reset by itself.
+
+**The long run** had up to three guests with 8 devices each. It was meant to have 300 moves, and time ran out at 155. The median pause was 1.0 s and the longest 8.7.
+
+| A device regrows | Moves | Regrowths seen | Pauses undone | Their median cost, ms |
+| --- | --- | --- | --- | --- |
+| Never | 33 | 0 | 1 | 5,707 |
+| With its answer in flight | 32 | 32, each with a stale answer | 0 | |
+| After the decision | 31 | 31 | 31 | 52 |
+| As another stops | 30 | 28 | 27 | 44 |
+| After the last query | 29 | 29 | 29 | 42 |
+
+The scenario demands one attempt a move, and so **that run failed**: the watchdog ended one pause, and a second attempt moved the guest. The third host, which had no part in that move, took 6.7 s to start a QEMU
+just then, in place of 2.5, so the machine is the suspect. An earlier start of the run also had a second attempt, from a stale NFS handle of an image that had been replaced by hand.
+Five more moves with 8 devices and five with 16 passed, before the driver's better test for a load in the pause.
+
+**Kinds of device.** Guests moved with no precopy, with no P2P, with a log of their DMA, as a PCI function behind an IOMMU, and under Linux with a disk and a NIC. A kernel with no
+`PRECOPY_INFOv2` was imitated by a build that did not opt in. Devices that failed a query, declined to stop, hung, broke or regrew for ever each ended as the manual says.
+
+**Kills.** Each end's agent and QEMU were killed in each phase from precopy on, and each agent twice in setup: 24 trials. Each end lost its power in four of those phases, all but the quiet one: 8 trials.
+The guest kept its state, except where its only copy died, and each such restart was reported.
+A destination that lost its power around the grant left the guest paused until it was back, 49 and 60 s later, since no power device was set.
+A destination's copy is the only one from its claim, and starting the devices lengthens the time from there until the guest runs.

@@ -21,6 +21,7 @@ MOMENTS = {
     "after the last query": ("regrow_on_own_p2p", 1, True),
 }
 totals: dict[str, collections.Counter[str]] = collections.defaultdict(collections.Counter)
+repeated: list[str] = []
 # Guests that boot in turn are mostly on different hosts afterwards.
 booting = threading.Lock()
 
@@ -35,7 +36,8 @@ def go_round(name: str, devices: int, moves: int) -> None:
             migration = guest.move(next_host(guest.host))
             say(name, f"{move + 1}, regrowing {moment}:", summary_of(migration))
             counts = migration["tally"]
-            assert migration["attempts"] == 1
+            if migration["attempts"] > 1:
+                repeated.append(migration["name"])
             assert not undoes_a_pause or (counts["pauses_undone"] > 0 and counts["regrowths"] > 0)
             totals[moment].update({key: counts[key] for key in ("regrowths", "stale_acks", "pauses_undone")}, moves=1)
 
@@ -54,6 +56,7 @@ def main() -> None:
     for moment, total in totals.items():
         say(f"Regrowing {moment}:", dict(total))
     assert mismatches() == before
+    assert not repeated, f"these sent their state again: {repeated}"
 
 
 check(main)
