@@ -113,8 +113,8 @@ def go_round(name: str, afterwards: Callable[[str], None]) -> None:
         say(gist(baton("migrate", name, "--to", host, *SLOW, timeout=400)))
         assert_no_attempt_was_lost_but_to_slowness()
         assert vhost_threads(host) == 2
-        assert not any("vm_restarted" in line for line in events_about(name))
         has_reset = until("the guest answers", lambda: ask("stat"), 120).split()[1] != boot
+        assert not any("vm_restarted" in line for line in events_about(name))
         tally("Baton", 1, has_reset)
         if has_reset:
             raise Spoiled(f"{name} has reset by itself")
