@@ -64,7 +64,8 @@ class Api:
         asks, answers = class_of(METHODS[method].input_type), class_of(METHODS[method].output_type)
         kind = channel.unary_stream if method.startswith("Watch") else channel.unary_unary
         send = kind(f"/baton.v1.Baton/{method}", asks.SerializeToString, answers.FromString)
-        return lambda request, patience: send(json_format.ParseDict(request, asks()), timeout=patience)
+        send = send if method.startswith("Watch") else send.with_call
+        return lambda request, patience, **more: send(json_format.ParseDict(request, asks()), timeout=patience, **more)
 
     def failure(self, error: Any, controller: str, who: str) -> Item:
         if "failed to connect" in error.details():  # Calls on such a channel end at once.
@@ -84,8 +85,10 @@ class Api:
     ) -> Item:
         event = {"t0": now(), "controller": controller, "who": who, "method": method, "request": request, **more}
         try:
-            message = self.stub(controller, who, method)(request, patience)
+            metadata = list(more.get("metadata", {}).items())
+            message, call = self.stub(controller, who, method)(request, patience, metadata=metadata)
             event.update(t1=now(), status="OK", reply=plain(message))
+            event["token"] = dict(call.trailing_metadata()).get("baton-token", "")
         except grpc.RpcError as error:
             event.update(self.failure(error, controller, who))
         self.site.note(ev, **event)

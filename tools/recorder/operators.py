@@ -232,6 +232,16 @@ class Operators:
                 self.send(rng, self.api.prepare(rng, who, "StartRollout", name=f"r-{next(self.values):05}", **request))
             time.sleep(rng.uniform(0.5, 2.5))
 
+    def steer_rollouts(self, rng: Random) -> None:
+        """Widens a rollout's window, and narrows it while hosts are being begun, or once they have been."""
+        while self.site.stormy():
+            for most, pause in [(rng.randint(2, 3), rng.choice([0, 0.05, 2])), (1, rng.uniform(2, 8))]:
+                for rollout in unfinished(self.api.look("rollouts")):
+                    request = dict(name=rollout["name"], max_hosts=most)
+                    change = self.api.prepare(rng, rng.choice(OPERATORS), "UpdateRollout", **request)
+                    self.held.append(change) if rng.random() < 0.1 else self.send(rng, change)
+                time.sleep(min(pause, max(0, self.site.storm_ends - now())))
+
     def worker(self, rng: Random, name: str) -> None:
         """It renews its lease for a while, may reboot the host, and then reports, reports too late, or is gone."""
         while self.site.stormy():

@@ -13,6 +13,7 @@ from .api import Api
 from .faults import Faults
 from .mixes import Mix
 from .operators import Operators, unfinished
+from .recent import Counter
 from .site import CONTROLLERS, HOSTS, STORE, STORES, THIEVES, TOP, Site, sh
 
 SETTLES_WITHIN, WITH_A_PENDING_CUT, ROLLOUT_ENDS_WITHIN = 60, 200, 240
@@ -26,6 +27,7 @@ class Run:
         self.api, self.rng = Api(self.site), self.site.random("main")
         self.faults = Faults(self.site, self.api, options.without)
         self.people = Operators(self.site, self.api, options.without, self.faults)
+        self.counter = Counter(self.api)
 
     def record(self) -> bool:
         """Returns whether the recorder itself worked."""
@@ -72,6 +74,7 @@ class Run:
             site.spawn(api.take_snapshots, controller)
             site.spawn(api.follow_events, site.random(f"events {i}"), i)
             site.spawn(probes.use_revoked_certificates, api, controller)
+            site.spawn(self.counter.follow, site.random(f"recent {i}"), controller)
         for i in range(6):
             site.spawn(guests.client, site, site.random(f"client {i}"))
         site.spawn(api.turn_pages, site.random("pages"))
@@ -102,7 +105,8 @@ class Run:
     def storm(self, number: int, seconds: float, is_last: bool) -> bool:
         actors: list[Any] = [self.faults.strike] * self.options.faults + [self.people.work] * self.options.operators
         if "rollouts" not in self.options.without:
-            actors += [self.people.run_rollouts, *self.workers()]
+            actors += [self.people.run_rollouts, *self.workers(), self.people.steer_rollouts]
+        actors += [self.counter.write]
         with self.acting(f"actor {number}", actors, seconds):
             if is_last and self.site.mix.ending == "restore" and "restore" not in self.options.without:
                 time.sleep(max(0, seconds - 6))

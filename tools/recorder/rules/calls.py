@@ -96,6 +96,7 @@ def late_requests_are_refused(r: Record) -> Cases:
         subjects += [("rollouts", change) for change in r.changes[method]]
     for method in ("StartMigration", "RestartVm"):
         subjects += [((method, change["decided"]["id"]), change) for change in r.changes[method]]
+    subjects += [(("max_hosts", c["request"]["name"]), c) for c in r.changes["UpdateRollout"]]
     subjects += [("fencing", change) for change in r.changes["SetFencing"]]
     subjects += [(c["request"]["name"], c) for c in r.changes["PauseDrain"] + r.changes["ResumeDrain"]]
     for pairs in grouped(subjects, lambda each: each[0]).values():

@@ -2,9 +2,10 @@
 
 import itertools
 
+from .. import Item
 from ..record import EVER, OVER, Record, grouped, meets
 from .calls import settings_written
-from .common import Cases, rule, said, who
+from .common import Cases, in_order, rule, said, who
 
 
 @rule(91)
@@ -23,14 +24,24 @@ def a_worker_has_an_empty_host_alone(r: Record) -> Cases:
             yield not lease["t0"] < other["t0"] < lease["t1"], f"{what}, and {other['worker']} from {other['t0']:.2f}"
 
 
+def out(counts: Item) -> int:
+    return int(counts.get("emptying", 0) + counts.get("ready", 0))
+
+
+def updates_of(r: Record, rollout: str) -> list[Item]:
+    return [c for c in r.changes["UpdateRollout"] if c["request"]["name"] == rollout]
+
+
 @rule(92, 153, 157)
 def a_rollout_keeps_its_limits(r: Record) -> Cases:
-    out = lambda counts: counts.get("emptying", 0) + counts.get("ready", 0)  # noqa: E731
+    """A lower limit takes nothing back, so the next rule judges a window that has been narrowed."""
     for name, views in r.views["rollouts"].items():
+        first = [c["request"]["limits"]["max_hosts"] for c in r.changes["StartRollout"] if c["request"]["name"] == name]
+        updates = updates_of(r, name)
         for view in [view for view in views if "limits" in view]:
-            yield out(view.get("counts", {})) <= view["limits"][
-                "max_hosts"
-            ], f"{name} had too many out at {view['t0']:.0f}"
+            later = [c["request"]["max_hosts"] for c in updates if c["t0"] < view["t1"]]
+            widest = max(first + later) if later else view["limits"]["max_hosts"]
+            yield out(view.get("counts", {})) <= widest, f"{name} had too many out at {view['t0']:.0f}"
             for rack in view.get("racks", []):
                 most = view["limits"].get("max_per_rack", EVER)
                 yield out(
@@ -49,6 +60,24 @@ def a_rollout_keeps_its_limits(r: Record) -> Cases:
     for call in r.ok["ListRollouts"]:
         going = [each["name"] for each in call["reply"].get("rollouts", []) if each["state"] not in OVER]
         yield len(going) <= 1, f"{going} were unfinished together"
+
+
+@rule(92)
+def no_host_is_begun_under_an_old_limit(r: Record) -> Cases:
+    """From the answer to a change until the next change, a window that is over the limit can only lose hosts."""
+    for name, views in r.views["rollouts"].items():
+        updates = updates_of(r, name)
+        for update in [c for c in updates if c["sure"]]:
+            most, taken = update["request"]["max_hosts"], update["reply"].get("places_taken", 0)
+            until = min([c["t0"] for c in updates if c is not update and c["t1"] >= update["t0"]], default=EVER)
+            since = [view for view in views if "limits" in view and update["t1"] < view["t0"] and view["t1"] < until]
+            for view in since:
+                limit, count = view["limits"]["max_hosts"], out(view.get("counts", {}))
+                what = f"{name} had {count} out of {limit} at {view['t0']:.2f}, after {said(update)} counted {taken}"
+                yield limit == most and count <= max(most, taken), what
+            for a, b in in_order([view for view in since if "hosts" in view]):
+                before, after = ({h["name"] for h in v["hosts"] if h["state"] in ("EMPTYING", "READY")} for v in (a, b))
+                yield len(after) <= most or after <= before, f"{name} began {after - before} by {b['t1']:.2f}"
 
 
 @rule(93, 158)
