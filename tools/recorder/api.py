@@ -107,6 +107,7 @@ class Api:
         request["idempotency_key"], decided = f"key-{next(self.keys)}", None
         if "etag" in METHODS[method].input_type.fields_by_name and "etag" not in request:
             about_vm = method in ("StartMigration", "DeleteVm", "RestartVm", "SetVmPolicy", "StopVm", "StartVm")
+            about_vm |= method == "SetVmSpec"
             name = request.get("vm") or request.get("name")
             event = self.read(rng, "GetVm", name=name) if about_vm else self.read(rng, "GetCluster")
             if not event.get("reply", {}).get("etag"):

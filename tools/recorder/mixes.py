@@ -13,6 +13,7 @@ class Mix:
     old_hosts: int = 0  # These begin as 0.3.0, and are upgraded at some restart.
     fuse: bool = False  # Each host has its own bindfs mount, so slow storage holds up guests' open disks too.
     one_rollout: bool = False  # Rollouts cover every host and are never cancelled, and the last must finish.
+    last_resorts: bool = False  # Most VMs allow a long pause or a restart.
     ending: str = "restore"  # The method of Run that follows the storms.
 
 
@@ -26,6 +27,7 @@ MIXES = {
     "legacy": Mix(requests=MOVES, legacy_hosts=4, protocol_flips=0.3),
     "upgrade": Mix(old_hosts=3),
     "drains": Mix(requests=dict(drain=12, lift=14, restart=10, stop=4)),
+    "last-resorts": Mix(requests=dict(drain=10, lift=8, restart=0.5, stop=3, set_spec=12), last_resorts=True),
     "rollout": Mix(
         faults=DEATHS,
         requests=dict(move_real=0, migrate=1, stop=0, delete=0.5, drain=0, cordon=0, label=0),

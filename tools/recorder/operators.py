@@ -13,7 +13,7 @@ from .site import CONTROLLERS, HOSTS, RACK, SUSPECTS, Site
 
 WEIGHTS = dict(create=5, delete=2, migrate=9, cancel=2, retune=2, drain=1.5, steer_drain=2, cordon=1, lift=5, label=3)
 WEIGHTS.update(policy=6, restart=3, bandwidth=1, dry_run=1, repeat=3, intrude=0.3, reserve=0.5)
-WEIGHTS.update(stop=1.2, start=6, move_real=9, create_real=2, revoke=1.5)
+WEIGHTS.update(stop=1.2, start=6, move_real=9, create_real=2, revoke=1.5, set_spec=0)
 OPERATORS = ["operator-ann", "operator-bob"]
 OVER = ("COMPLETED", "FAILED", "RELOCATED", "OUTCOME_LOST", "FINISHED", "INCOMPLETE", "CANCELLED", "EXPIRED")
 RACKS = sorted(set(RACK.values()))
@@ -96,7 +96,13 @@ class Operators:
             else {"window": None},
         ]
         chosen = [part for part in parts if rng.random() < chance] or parts[:1]
-        return {field: value for part in chosen for field, value in part.items()}
+        return {field: value for part in chosen for field, value in part.items()} | self.last_resort(rng)
+
+    def last_resort(self, rng: Random) -> Item:
+        if not self.site.mix.last_resorts:
+            return {}
+        choice = rng.choice(["PAUSE", "PAUSE", "RESTART", "RESTART", None])
+        return {"when_stuck": choice, "longest_pause_ms": rng.randrange(3000, 6000) * (choice == "PAUSE")}
 
     def create(self, rng: Random) -> tuple[str, Item]:
         taken = {vm["name"] for vm in self.api.look("vms") if vm["state"] != "DELETING"}
@@ -117,6 +123,11 @@ class Operators:
         if stopped := [vm["name"] for vm in self.api.look("vms") if vm["state"] == "STOPPED"]:
             return "StartVm", dict(name=rng.choice(stopped))
         return None
+
+    def set_spec(self, rng: Random) -> tuple[str, Item]:
+        stopped = [vm["name"] for vm in self.api.look("vms") if vm["state"] == "STOPPED"]
+        spec = {"qemu": {"vcpus": rng.randint(1, 2)}}
+        return "SetVmSpec", dict(name=rng.choice(stopped or real.NAMES), fields=["vcpus"], spec=spec)
 
     def move_real(self, rng: Random) -> tuple[str, Item]:
         return "StartMigration", dict(self.migrate(rng)[1], vm=rng.choice(real.NAMES))

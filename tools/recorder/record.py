@@ -11,7 +11,9 @@ from .guests import id_of
 
 UNKNOWN = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "UNKNOWN", "INTERNAL", "OVERLOADED")
 OVER = ("COMPLETED", "FAILED", "RELOCATED", "OUTCOME_LOST", "FINISHED", "INCOMPLETE", "CANCELLED")
+POLICY_FIELDS: tuple[str, ...]
 POLICY_FIELDS = ("group", "spread", "pause_budget_ms", "max_guest_loss_ms", "priority", "notice_ms", "window")
+POLICY_FIELDS += ("when_stuck", "longest_pause_ms")
 EVER = math.inf
 
 
@@ -107,6 +109,11 @@ class Record:
         creations = [c for c in self.changes["CreateVm"] if c["request"]["name"] == migration["vm"]]
         ids = [c["vm_id"] for c in self.possible(creations, *[self.at(migration["created_at"])] * 2)]
         return ids[0] if len(ids) == 1 else None
+
+    def shutdowns(self, vm: str, t0: float, t1: float) -> list[Item]:
+        """The migrations that could have restarted it then, as a last resort."""
+        restarts = [m for m in self.migrations if m["vm"] == vm and m.get("method") == "METHOD_RESTART"]
+        return [m for m in restarts if m["created"] < t1 and t0 < m["ended"]]
 
     def faults(self, t0: float, t1: float, nodes: list[str] | None = None) -> list[Item]:
         return [f for f in self.of["fault"] if meets(f, t0, t1) and (nodes is None or set(nodes) & set(f["nodes"]))]

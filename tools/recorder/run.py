@@ -87,7 +87,8 @@ class Run:
             self.ask("CreateVm", **self.people.create(self.rng)[1])
             self.api.snapshot(CONTROLLERS[0], "vms")
         for name in real.NAMES if "create_real" not in self.options.without else []:
-            self.ask("CreateVm", name=name, spec=real.spec_of(name, next(self.people.ids)), host="", policy={})
+            spec, policy = real.spec_of(name, next(self.people.ids)), self.people.last_resort(self.rng)
+            self.ask("CreateVm", name=name, spec=spec, host="", policy=policy)
             self.site.spawn(real.client, self.site, self.site.random(name), name)
         time.sleep(5)
 

@@ -103,4 +103,5 @@ def events_of_crashes_are_true(r: Record) -> Cases:
                     for c in r.changes["RestartVm"]
                     if kind == "VM_RESTARTED" and c["request"]["name"] == vm and c["t0"] < t1
                 ]
+                causes += r.shutdowns(vm, t0, t1) if kind == "VM_RESTARTED" else []
                 yield causes, f"{kind} of {vm} at {t1:.2f} ({event['detail']}), though nothing had ended it"

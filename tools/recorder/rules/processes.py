@@ -67,7 +67,8 @@ def no_copy_is_ended_without_cause(r: Record) -> Cases:
             )
             restarts = [c for c in asked("RestartVm") if c["t0"] not in used and c["decided"]["t1"] > copy["t0"]]
             used.update(c["t0"] for c in restarts[: not moved])
-            yield moved or restarts or asked("DeleteVm"), f"{who(copy)} was ended"
+            shut_down = [m for m in r.shutdowns(copy["vm"], copy["t0"], copy["end1"]) if m["source"] == copy["host"]]
+            yield moved or restarts or shut_down or asked("DeleteVm"), f"{who(copy)} was ended"
 
 
 @rule(5, 6, 8)

@@ -57,6 +57,7 @@ def real_guests_reboot_only_for_cause(r: Record) -> Cases:
             if b.get("from") in ("boot", "restart"):
                 began = max(e["t"] for e in events if e["t"] < b["t"] and e.get("from") in ("boot", "restart"))
                 asked = [c for c in orders(r, vm, "StopVm", "RestartVm", "DeleteVm") if meets(c, began - 1, b["t"])]
+                asked += r.shutdowns(vm, began, b["t"])
                 its = r.named[vm] if a["what"] == "gave_up" else [c for c in r.named[vm] if c["host"] == a["host"]]
                 killed = [c for c in its if c["killed"] and a["t"] - 5 < c["killed"] < b["t"]]
                 yield asked or killed, f"{vm} booted at {b['t']:.2f}, after {a['what']} on {a['host']} at {a['t']:.2f}"
@@ -77,6 +78,13 @@ def connections_outlast_moves(r: Record) -> Cases:
             hosts = [c["host"] for c in r.named[vm] if c["t0"] < op["t1"] and op["t0"] < c["end1"]]
             excused = op["error"] == "TimeoutError" and r.faults(op["t0"] - 2, op["t1"], hosts)
             yield len(boots) < 2 or boots[0] != boots[1] or excused, f"{op}"
+
+
+@rule(176)
+def a_spec_changes_only_while_its_guest_is_stopped(r: Record) -> Cases:
+    for change in [c for c in r.changes["SetVmSpec"] if c["sure"]]:
+        copies = r.named[change["request"]["name"]]
+        yield not any(c["t1"] < change["t0"] and change["t1"] < c["end0"] for c in copies), f"{said(change)} as it ran"
 
 
 @rule(176, 177, 120)

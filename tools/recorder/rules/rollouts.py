@@ -104,7 +104,8 @@ def a_vms_own_budget_holds(r: Record) -> Cases:
                 when = (m["created"] - 0.1, view["t1"])
             settings = {"max_guest_loss_ms": max(1000, 3 * view["settings"]["pause_budget_ms"]), **view["settings"]}
             for field in ("pause_budget_ms", "max_guest_loss_ms") if view["t0"] < m["finished"] + 2 else ():
-                own = max(value or EVER for value in r.policy(r.vm_of(m), field, *when))
+                limit = "longest_pause_ms" if view.get("method") == "METHOD_LONG_PAUSE" else field
+                own = max(value or EVER for value in r.policy(r.vm_of(m), limit, *when))
                 yield settings[
                     field
                 ] <= own, f"{m['name']} ({view['state']}) had {field} {settings[field]}, and {m['vm']} asks for {own}"
