@@ -91,6 +91,14 @@ def crashes_have_their_events(r: Record) -> Cases:
                 yield gone or any(event["kind"] == "VM_RESTARTED" for event in told), f"no restart: {where}"
 
 
+def lost_its_images(r: Record, copy: Item) -> bool:
+    """A real guest's process that had yet to run, and ended as its host's storage failed."""
+    runs = [e for e in r.of["history"] if (e["what"], e.get("vm"), e.get("host")) == ("run", copy["vm"], copy["host"])]
+    runs = [e for e in runs if copy["t0"] < e["t"] < copy["end1"]]
+    faults = [f for f in r.faults(copy["t0"], copy["end1"], [copy["host"]]) if f["kind"] == "storage"]
+    return bool(copy["vm"].startswith("real") and faults and not runs)
+
+
 @rule(90)
 def events_of_crashes_are_true(r: Record) -> Cases:
     for vm, events in grouped(r.events["VM_CRASHED"] + r.events["VM_RESTARTED"], "vm").items() if r.clock_held else []:
@@ -103,5 +111,6 @@ def events_of_crashes_are_true(r: Record) -> Cases:
                     for c in r.changes["RestartVm"]
                     if kind == "VM_RESTARTED" and c["request"]["name"] == vm and c["t0"] < t1
                 ]
+                causes += [c for c in r.named[vm] if t0 < c["end0"] < t1 and lost_its_images(r, c)]
                 causes += r.shutdowns(vm, t0, t1) if kind == "VM_RESTARTED" else []
                 yield causes, f"{kind} of {vm} at {t1:.2f} ({event['detail']}), though nothing had ended it"
