@@ -290,6 +290,11 @@ class Operators:
                     request = dict(rollout=rollout["name"], host=host["name"], state="DONE")
                     self.api.change(rng, OPERATORS[0], "ReportRolloutHost", **request)
 
+    def resume_drains(self, rng: Random) -> None:
+        for drain in self.api.look("drains"):
+            if drain["state"] == "PAUSED":
+                self.api.change(rng, OPERATORS[0], "ResumeDrain", name=drain["name"])
+
     def tidy(self, rng: Random) -> None:
         """Takes away whatever operators have asked for that would keep work waiting."""
         ask = lambda method, **request: self.api.change(rng, OPERATORS[0], method, **request)  # noqa: E731
@@ -301,9 +306,7 @@ class Operators:
         for rollout in unfinished(self.api.look("rollouts")):
             ask("CancelRollout", name=rollout["name"])
         self.return_hosts(rng, True)
-        for drain in self.api.look("drains"):
-            if drain["state"] == "PAUSED":
-                ask("ResumeDrain", name=drain["name"])
+        self.resume_drains(rng)
         busy = {d["name"] for d in unfinished(self.api.look("drains")) if not d.get("limits", {}).get("wait_for_room")}
         for host in self.api.look("hosts"):
             if "pool" in host.get("labels", {}):

@@ -123,6 +123,7 @@ class Run:
             time.sleep(2)
             while (left := unfinished(self.api.look("rollouts"))) and self.site.stormy():
                 self.people.push_rollout(self.rng)
+                self.people.resume_drains(self.rng)
                 self.people.return_hosts(self.rng, False)
                 time.sleep(2)
             self.site.storm_ends = now()
