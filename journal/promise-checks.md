@@ -1,7 +1,7 @@
 # The checks of the promises
 
 Every run of `scripts/check-promises` and `scripts/audit` up to 0.1.0, and how each promise stood then. "Open" and "Now" mean at that time.
-[The checks' page](../tools/promise_check/README.md) has today's state. [One later round](#a-later-round-on-8fa667c) is at the end.
+[The checks' page](../tools/promise_check/README.md) has today's state. Two later rounds are at the end: [on 8fa667c](#a-later-round-on-8fa667c), and [on 0.4.0](#a-round-on-040-at-c35d742d).
 
 ## The runs
 
@@ -174,3 +174,35 @@ A second reading of the changes since dec5fe2 found these, all open on that comm
   port was silent, and a deadline of 2 s, a drain ended after 8 migrations with `no_capacity`, and named only the first.
 
 Since then such a run of `scripts/test` fails, and an offer that had over a quarter of the deadline keeps its own reason.
+
+## A round on 0.4.0, at c35d742d
+
+Each seed was new and ran once, on 12 cores of a machine whose load was 80 to 160. Every run of the recorder had three real guests.
+
+| Run | Seeds | Rules that broke |
+| --- | --- | --- |
+| `check-promises` | 1101105, 1101111 | None |
+| The audit: ordinary, `--restores`, `--contested`, `--capped` | 1101104, 1101109, 1101114, 1101117 | None, in 397 faults and 548 moves |
+| The recorder: `all` | 1101101 | 1 below |
+| `rollbacks`, `storage`, `upgrade`, `restores` | 1101107, 1101108, 1101113, 1101116 | None |
+| `rollout` | 1101103, 1101110 | 1 in both, and 2 in the first |
+| `last-resorts` | 1101102, 1101106, 1101112, 1101115 | 3, 4 and 5, in that order; none in the last |
+
+1. `late_requests_are_refused`. A late `PauseDrain` or `RevokeCertificate` asked for what was so already, which the manual allows.
+2. `a_rollout_ends_once_faults_heal`. The recorder's own operator had paused the rollout's drain, and never resumed it; now it does. It also showed a gap in Baton:
+   that rollout stood for 247 s with no `waiting_for`, and no reason on its host. Only the drain said why.
+3. `events_of_crashes_are_true`. A guest was started as its host's mount hung and then failed, so its process ended before it had run. The event was true, and the rule
+   did not know that cause. It now allows it, only for a real guest's process that has not run, under a fault of that host's storage.
+4. `everything_settles`. **Not explained.** A guest with two emulated processors was started, and never answered. Its kernel reported an RCU stall and a lost timer on its second
+   processor, early in its boot and before any migration. Plain QEMU booted the same kernel over 500 times beside these runs, with no devices, and never hung.
+   So the emulator is suspected, but was not shown to be at fault.
+5. `a_broken_link_fails_no_easy_migration`. A real guest with a budget of 100 ms was refused with `pause_budget`, since it was predicted to need 102 ms. The prediction rests on
+   measured times, and the load was about 150. Its next two completed pauses took 100 and 208 ms.
+
+The recorder gained rules for recent reads, a rollout's changed window, last resorts and `SetVmSpec`. Each fails on a doctored record. Nine of the runs had 47,641 recent reads and
+198 changes of a window. Only 9 answers were behind a confirmed change, by 2.98 s at most, so the bound of 4 s was never approached. Another 802 reads had their token refused after a restore or a rollback.
+
+Last resorts are thinly covered: two long pauses and one restart succeeded, and seven others failed, three of them for lack of room. A livelocked VM got no long pause in three tries: one from a legacy source, as designed, and two that ended as `stalled`, which were not looked into. `a_rollout_keeps_its_limits` now goes by the widest
+limit so far once a window has been changed, and the new rule judges the rest. The rules on ended processes and reboots accept a restart that the owner allowed.
+
+Not run: `--peak`, `--lopsided`, `--tenants`, and any rollout across cells. No rule looks at compression, shared memory, deleted claims or the storage's mark, other than through guests' data.
