@@ -13,7 +13,7 @@ from .site import CONTROLLERS, HOSTS, RACK, SUSPECTS, Site
 
 WEIGHTS = dict(create=5, delete=2, migrate=9, cancel=2, retune=2, drain=1.5, steer_drain=2, cordon=1, lift=5, label=3)
 WEIGHTS.update(policy=6, restart=3, bandwidth=1, dry_run=1, repeat=3, intrude=0.3, reserve=0.5)
-WEIGHTS.update(stop=1.2, start=6, move_real=9, create_real=2, revoke=1.5)
+WEIGHTS.update(stop=1.2, start=6, move_real=9, create_real=2, revoke=1.5, set_spec=0)
 OPERATORS = ["operator-ann", "operator-bob"]
 OVER = ("COMPLETED", "FAILED", "RELOCATED", "OUTCOME_LOST", "FINISHED", "INCOMPLETE", "CANCELLED", "EXPIRED")
 RACKS = sorted(set(RACK.values()))
@@ -96,7 +96,13 @@ class Operators:
             else {"window": None},
         ]
         chosen = [part for part in parts if rng.random() < chance] or parts[:1]
-        return {field: value for part in chosen for field, value in part.items()}
+        return {field: value for part in chosen for field, value in part.items()} | self.last_resort(rng)
+
+    def last_resort(self, rng: Random) -> Item:
+        if not self.site.mix.last_resorts:
+            return {}
+        choice = rng.choice(["PAUSE", "PAUSE", "RESTART", "RESTART", None])
+        return {"when_stuck": choice, "longest_pause_ms": rng.randrange(3000, 6000) * (choice == "PAUSE")}
 
     def create(self, rng: Random) -> tuple[str, Item]:
         taken = {vm["name"] for vm in self.api.look("vms") if vm["state"] != "DELETING"}
@@ -117,6 +123,11 @@ class Operators:
         if stopped := [vm["name"] for vm in self.api.look("vms") if vm["state"] == "STOPPED"]:
             return "StartVm", dict(name=rng.choice(stopped))
         return None
+
+    def set_spec(self, rng: Random) -> tuple[str, Item]:
+        stopped = [vm["name"] for vm in self.api.look("vms") if vm["state"] == "STOPPED"]
+        spec = {"qemu": {"vcpus": rng.randint(1, 2)}}
+        return "SetVmSpec", dict(name=rng.choice(stopped or real.NAMES), fields=["vcpus"], spec=spec)
 
     def move_real(self, rng: Random) -> tuple[str, Item]:
         return "StartMigration", dict(self.migrate(rng)[1], vm=rng.choice(real.NAMES))
@@ -232,6 +243,16 @@ class Operators:
                 self.send(rng, self.api.prepare(rng, who, "StartRollout", name=f"r-{next(self.values):05}", **request))
             time.sleep(rng.uniform(0.5, 2.5))
 
+    def steer_rollouts(self, rng: Random) -> None:
+        """Widens a rollout's window, and narrows it while hosts are being begun, or once they have been."""
+        while self.site.stormy():
+            for most, pause in [(rng.randint(2, 3), rng.choice([0, 0.05, 2])), (1, rng.uniform(2, 8))]:
+                for rollout in unfinished(self.api.look("rollouts")):
+                    request = dict(name=rollout["name"], max_hosts=most)
+                    change = self.api.prepare(rng, rng.choice(OPERATORS), "UpdateRollout", **request)
+                    self.held.append(change) if rng.random() < 0.1 else self.send(rng, change)
+                time.sleep(min(pause, max(0, self.site.storm_ends - now())))
+
     def worker(self, rng: Random, name: str) -> None:
         """It renews its lease for a while, may reboot the host, and then reports, reports too late, or is gone."""
         while self.site.stormy():
@@ -269,6 +290,11 @@ class Operators:
                     request = dict(rollout=rollout["name"], host=host["name"], state="DONE")
                     self.api.change(rng, OPERATORS[0], "ReportRolloutHost", **request)
 
+    def resume_drains(self, rng: Random) -> None:
+        for drain in self.api.look("drains"):
+            if drain["state"] == "PAUSED":
+                self.api.change(rng, OPERATORS[0], "ResumeDrain", name=drain["name"])
+
     def tidy(self, rng: Random) -> None:
         """Takes away whatever operators have asked for that would keep work waiting."""
         ask = lambda method, **request: self.api.change(rng, OPERATORS[0], method, **request)  # noqa: E731
@@ -280,9 +306,7 @@ class Operators:
         for rollout in unfinished(self.api.look("rollouts")):
             ask("CancelRollout", name=rollout["name"])
         self.return_hosts(rng, True)
-        for drain in self.api.look("drains"):
-            if drain["state"] == "PAUSED":
-                ask("ResumeDrain", name=drain["name"])
+        self.resume_drains(rng)
         busy = {d["name"] for d in unfinished(self.api.look("drains")) if not d.get("limits", {}).get("wait_for_room")}
         for host in self.api.look("hosts"):
             if "pool" in host.get("labels", {}):
