@@ -29,7 +29,7 @@ Each of these failed once at a load of 80 to 300, passed when it was run again, 
 - `new-cap-outlasts-the-default-deadline`
 - `throttled-move-is-reported-as-a-short-pause` could not tell: its guest lost 0.5 s, and it needs over 1.
 
-Two more were traced. `test_flush_errors.py` could miss its own fault on a busy machine, and now holds a write until the pause. `test_pages.py` had one checksum mismatch, most likely from
+Three more were traced. `test_no_cell_may_begin_a_host_while_a_lowered_limit_is_used_up` showed [a stale reading that undid a lowered limit](cells.md#wrong-first-thoughts). `test_flush_errors.py` could miss its own fault on a busy machine, and now holds a write until the pause. `test_pages.py` had one checksum mismatch, most likely from
 [a race in QEMU's emulator](bugs/emulator-loses-track-of-a-page.md). The first test of `test_fencing_runbook.py` failed once while its programs were being linked anew; its output was not kept.
 
 `SharedNetwork.AHostsOwnTenantsAndItsMigrationsEachGetAboutHalfOfItsLink` has little margin: one more early heartbeat took it to 0.603, for a limit of 0.6.
