@@ -85,6 +85,9 @@ Each message of both `baton-qemu` was timed, in `real-guests` with 12 guests on 
 for the first to land. Now the last round waits until the guest's last writes have been marked, but no longer than the dirty pages would take to send, so it can at worst cost what it can save.
 Skipping pages whose hash had not changed was rejected: a page can be hashed, changed, sent and changed back.
 
+**That was only part of it.** With all 24 guests, on a quiet machine and in turn, the median went from 48 ms to 45, 41 and 41, and 0.3.0 takes 33. The rest was not traced at that size. The balloon's load and the cache modes are some
+of it. The drain is also shorter, so more pauses may meet a full uplink; that is a guess.
+
 Of the three suspects, loading after `Finish` costs about 1.5 ms, the time in which the devices' 350 KB cross. In a profile of the 120 ms after the guest resumed, the kernel had under 3% of the vCPUs' samples, so mapping pages is not what clients wait for.
 
 ## Tests

@@ -48,3 +48,10 @@ With the first four together, `one-real-guest` at 25 Gbit/s and 2 ms went from 1
 Of what is left, 0.12 s is the destination's QEMU starting, 0.2 s slow start, and 6% headers and pages that go twice.
 
 At 2 ms, `fast-host` went from 3.3 and 3.5 times its floor to 2.9 and 3.1, with a third of the processors idle and about 18 Gbit/s to each of two destinations.
+The busiest `baton-delay` used 5 to 7 s of CPU in drains of 6.4 to 8.8 s, so the emulated delay may be the limit there.
+
+## What is left of it
+
+With OpenSSL's own records again, dfcc808e took 2.10, 2.07 and 2.02 times the floor of `fast-host`, and 4.1 to 4.2 CPU seconds a GiB; the roofline took 1.40 to 1.43, and 3.1 to 3.2. That is no better than the figures from before this work.
+They were of another day, and the two were not run in turn. So **the changes to pacing and channels have shown no gain in `fast-host` beyond the single runs above**, and the records were most of what those gained.
+`one-real-guest` at 2 ms took 1.25, 1.26 and 1.25 times its floor, against 1.30 before.
