@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <condition_variable>
+#include <cstring>
 #include <fstream>
 #include <functional>
 
@@ -78,7 +79,7 @@ void ZeroReclaimer::sweep_unit(uint64_t offset, Pages& absent) {
     std::array<std::byte, kPage> bytes;
     zeros[page] = appeared[page] &&
                   ::pread(memory_.fd(), bytes.data(), kPage, static_cast<off_t>(offset + page * kPage)) == kPage &&
-                  bytes == kZeros;
+                  std::memcmp(bytes.data(), kZeros.data(), kPage) == 0;
   }
   for (size_t first = 0, end = 0; first < zeros.size(); first = ++end) {
     while (end < zeros.size() && zeros[end]) ++end;
