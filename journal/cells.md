@@ -49,26 +49,34 @@ with no change to any command or check of names, and can also say "all but the d
 
 ## One plane against four cells
 
-`scripts/bench`'s three cases of `fleet.toml` ran once each, on seed 7101 and ae4c5c94. [The results](../docs/results.md#as-four-cells) have the table. **The comparison is not complete.** The machine lost 2,838 s of processor time to its host
-during the run of one plane, which was stopped at 380 s, and 1,025 s during the first run of four cells. So one plane is known only from [d6c496aa](a-fleet-at-its-peak.md#at-full-size), on a quiet machine, with nearly the same faults.
+[The results](../docs/results.md#as-four-cells) have the table, of one run of each case. It took two tries.
 
-| | One plane, d6c496aa | Four cells |
-| --- | --- | --- |
-| The API is back after all of one plane's controllers restart, s | 14.7 | 2.6 |
-| The share of the fleet that waits meanwhile | All | A quarter |
-| Drain over floor | 1.024 | 1.12; the struck cell 1.31, the others 1.02 to 1.05 |
-| Attempts lost | 11 | 208 |
-| The largest controller, GiB | 2.5 | 1.4; 13 for all twelve |
-| Controllers and store members | 9 | 24 |
-| Hosts that can be lost, by arithmetic | Any 11,400 | 2,850 of each cell |
+**The first try**, on seed 7101 and ae4c5c94, measured mostly the machine. It lost 2,838 s of processor time to its host during the run of one plane, which was stopped at 380 s, and 1,025 s during that of four cells.
+There the struck cell took 1.31 times its floor, and 208 attempts were lost. Only the run with a dead cell was quiet: the other three cells drained in 1.01 times their floors. There is no run without faults to hold
+their reads against, so the target of 5% is shown only for the drains.
 
-The quiet run is the one with a dead cell. The other three drained in 1.01 times their floors, with reads at a p99 of 36 to 39 ms (recent) and 48 to 51 (strict). There is no run without faults to hold
-those reads against, so the target of 5% is shown only for the drains.
+**The second**, on seed 70301 and 5391a543, touched 112 GiB of the machine's memory first (`journal/x/turns` and `touch.py` in 7c355583).
 
-**What is not explained.** The struck cell took 1.31 times its floor, though its controllers were all away for only 3 s, and 208 attempts were lost. It took 25 s to serve a paused controller's last host. The stolen time
-may account for all of that; a quiet run of `fleet-as-four` would tell, and should come first.
+| | One plane, [d6c496aa](a-fleet-at-its-peak.md#at-full-size) | One plane | Four cells |
+| --- | --- | --- | --- |
+| Stolen, s | 9 | 265 | 2 |
+| The API is back after all of one plane's controllers restart, s | 14.7 | **61.9** | 2.3 |
+| The last host is served again, s | 34.8 | 36.6 | 11.2 |
+| The share of the fleet that waits meanwhile | All | All | A quarter |
+| Drain over floor | 1.024 | 1.030 | 1.007; the struck cell 1.036, the others 1.007 to 1.015 |
+| Attempts lost | 11 | 2 | 6 |
+| Median of strict reads; of recent ones, ms | 22 | 34; 14 | 9; 4 |
+| Sound hosts called unreachable | 0 | 0 | 0 |
+| Controllers and store members | 9 | 9 | 24 |
+| Hosts that can be lost, by arithmetic | Any 11,400 | Any 11,400 | 2,850 of each cell |
 
-The restart and the size of a failure decide for cells beyond 40,000 hosts. Below that they cost machines and room, and drain no faster.
+The 1.31 and the 208 attempts did not come back on a quiet machine, so they were probably the stolen time; the seed and the commit differ too. Each attempt that was lost now had pauses undone, because its switchover would not fit the budget.
+
+**What is not explained** is the 62 s. Stolen time is not the cause: `vmstat` showed 3 to 7% for the first 160 s of the 328, about as long as the fleet takes to start, and 0% from then on. The cores were 90 to 95% busy around the restart.
+The hosts were back as soon as at d6c496aa, and 25 s before the slowest client, so controllers were serving by then. That points to the API's path, or to the runner's clients, whose retries have changed since (below), more than to the reading of the store.
+The logs were not kept. Run `fleet-as-one` again, and compare each client's first answer with the time at which its controller began to serve.
+
+The restart and the size of a failure decide for cells, and until that minute is explained they do so from 10,000 hosts on. Nothing between 10,000 and 40,000 was measured. Cells cost machines and room, and drain about as fast.
 
 **The runner needed two changes.** Cells name migrations by their own stores' revisions, so two can give the same name, and the history now says `CELL:NAME`. And with a cell dead for a minute, each of the
 hundreds of calls that waited for it tried again every 50 ms. That left the clients' process no time to finish a handshake once the cell was back, and the run hung. Waiting calls now share one rate of tries, and the first cell's

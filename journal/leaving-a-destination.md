@@ -51,6 +51,9 @@ uplink is never blamed on its destination. On new seeds (2001 to 2040) that move
 **Equal destinations are still left now and then.** On those seeds no fleet of `equal`, `far` or `devices` lost an attempt, where the old rule lost 8 in 4. But `busy` seed 2006 lost 33, where the old rule lost 3. Its attempts moved between
 hosts behind one full uplink. With the change above it loses 9; and now that a host of the same rack must be four times as fast, 6. `tenants` went from 9 to 2, against none.
 
+Beside tenants, the rule also fires where no host was made slow. At 5391a543, all 13 attempts that [six runs](../docs/results.md#drains) of `cubic-4` and `bbr-4` lost were withdrawn because a host "receives slowly".
+Eleven were in the three runs that had 33 to 163 s stolen, and two in a quiet one. Whether leaving helped or hurt those drains was not measured.
+
 ## What it does not see
 
 - A lone path whose bottleneck has under 2 ms of queue, unless it has fallen sixteenfold. Losses do not say where they happen. The simulator drops nothing, so its fleets with short queues are the worst of `uneven`: 2.0, where the old rule had 1.1.

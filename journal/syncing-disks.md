@@ -71,8 +71,22 @@ A write costs nothing more. A sync costs two more switches of thread. All figure
 The rows for the local disk are mostly noise, and have not been taken on a quiet machine. A sync takes about 25 µs more where a core is free, and each switch waits its turn where none is. The first is over a tenth only for a guest that syncs every write and gets that done within 250 µs.
 Letting calls through untouched outside a migration would save half of it, but QEMU also flushes when it pauses a guest on full storage, and that result must be seen.
 
-On a quiet machine, at 90f13ee6, an emulated guest's 4 KiB write took 466 µs on a raw disk, 1,003 with a sync after each, and 705 with the cache off; on qcow2 477, 1,012 and 643.
-Those are medians of ten means of 3 s. The same run failed on 0.3.0, by a mistake in its script, so that a write costs at most a tenth more is not shown.
+### Against plain QEMU
+
+A first comparison, at 90f13ee6, failed by a mistake in its script. This one is of 5391a543, on 32 EPYC cores that ran nothing else, with 0.1 s stolen (`journal/x/writes.py 9 2000` in 7c355583, which stopped after six rounds).
+Each round boots the small guest under Baton, and then under plain QEMU with the machine, processor and disk options of Baton's command line. GNU `dd` makes 2,000 direct writes of 4 KiB to each preallocated disk.
+
+| µs a write: median and range | Baton | Plain | Ratio |
+| --- | --- | --- | --- |
+| Raw, unsynced | 439 (386 to 459) | 445 (394 to 500) | 0.99 |
+| Raw, each synced | 1,033 (926 to 1,070) | 995 (917 to 1,079) | 1.04 |
+| Raw, cache off | 596 (531 to 632) | 549 (480 to 635) | 1.08 |
+| qcow2, unsynced | 425 (412 to 456) | 440 (372 to 490) | 0.97 |
+| qcow2, each synced | 1,017 (971 to 1,069) | 1,005 (876 to 1,067) | 1.01 |
+| qcow2, cache off | 600 (549 to 684) | 527 (492 to 565) | **1.14** |
+
+**The last row misses the limit of a tenth**, and Baton was the slower in all six of its rounds. The four rows with syncs cost 12 to 73 µs more, where the estimate above was 25. The ranges are wider than that, so they do not show that qcow2 differs from raw.
+This disk syncs fast, and emulation takes most of each write's time. Under KVM the same microseconds would be a larger share; that was not measured.
 
 ## What remains
 
