@@ -18,6 +18,7 @@ A test that fails even once is a bug, so each full run of `.ci/run` is listed he
 | 504bc1bd | By itself, but for the end of the run before it | None | |
 | f11886fc | Shared with builds, testers and the lab | `Real.TheProcessTellsTheNextAgentWhatItsGuestHasLostInTheMigration` | The product, by chance: [a migration began beside one that had failed](bugs/migration-begins-beside-a-failed-one.md) |
 | | | `test_it_carries_the_whole_manual_with_no_dead_link` | A journal entry had a link to a source file, which the package lacks |
+| | | `RealGuest.UntouchedMemoryThatQemuHasRead…`, under ThreadSanitizer | The product compared a page with zeros byte by byte, which is too slow there. It now calls `memcmp`. The run was stopped in this stage, at a load of 300 |
 
 ## Failures outside full runs
 
