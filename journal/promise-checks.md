@@ -130,7 +130,7 @@ the runs on 2f89c8d. A name with hyphens is a script in `tests/reproductions`, w
 | P54 | Removing a host | C: `no_copy_is_ended_without_cause` 456 | `tests/incidents/test_hosts_are_retired_and_renamed.py` | held | Held |
 | P55 | The command line's exit codes | None | `drain-exits-0-for-an-undrained-host`, `tests/cli`, `drain-trusts-a-fence-from-the-backup` | broken | Held. Not under faults |
 | P56 | Nothing depends on a wall clock | A: `deadlines_are_kept` 1,923, `reads_never_go_back` 156,118 | `member-that-boots-in-1970-keeps-the-store-down` | not checked | Held. etcd's own clock: not checked |
-| P57 | The store outlives a minority | C: `everything_settles` 64. A: `everything_settles` 2,779 | `one-slow-member-keeps-the-store-down` | broken | **Not kept in full**. [Some faults on most members at once](../docs/limits-waiting.md#while-the-store-recovers) need an operator |
+| P57 | The store outlives a minority | C: `everything_settles` 64. A: `everything_settles` 2,779 | `one-slow-member-keeps-the-store-down` | broken | **Not kept in full**. [Some faults on most members at once](../docs/limits.md#while-the-store-recovers) need an operator |
 | P58 | No second founder | C: `slots_are_linearizable` 30,421 | `last-disk-of-three-founds-the-store`, `tests/incidents/test_store_with_the_wrong_disks.py`, `abandoned-store-outranks-its-successor` | broken | Held |
 | P59 | A wrong store changes nothing | C: `a_wrong_store_takes_no_change` 90, `no_copy_is_ended_without_cause` 456 | `tests/incidents/test_store_comes_up_empty.py` | not checked | Held |
 | P60 | A backup is of one moment | C: `slots_are_linearizable` 30,421 | `large-store-cannot-be-backed-up` | held | Held |
