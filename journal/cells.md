@@ -38,6 +38,8 @@ Safety does not depend on what a cell is thought to want, so that part is a plai
 - **That what the others overuse can always be worked out again.** A command that started while the overusing cell was silent knew nothing of it, and raised the others' limits. While any cell is unread,
   places that a cell holds and keeps unused now stay so, and are not given away. So they do while a reading of another cell is older than the cell's last write:
   a worker with a reading of 200 ms ago undid a lowered limit in one run of six.
+- **That a restored cell always finds its lost gifts.** It does not while their receiver is silent, and it then used or gave those places a second time. Giving nothing while any cell is silent would have let one
+  dead cell stop the dealing for all. So the cell marks its own share after a restore, and refuses to resume; a command clears the mark once it has read every other cell since.
 - **That a cell which left places idle could be passed over for two minutes.** With nobody else wanting them, a drain ran out of time beside an unused place.
 - **That "over in every cell" was final.** A retry of a failed host undoes it.
 - **One loop over all cells.** A dead cell's calls take seconds, which would cost the other cells' workers their leases. Each cell has a thread.

@@ -165,6 +165,35 @@ TEST(Shares, APlaceThatARestoredCellGaveTwiceIsTakenBack) {
   EXPECT_EQ(zone.most_out(), 3);
 }
 
+TEST(Shares, ARestoredCellUsesAndGivesNoPlaceWhileTheCellThatHasThemIsSilent) {
+  for (const bool has_an_old_reading : {false, true}) {
+    Model zone(3, {100, 100, 100});
+    zone.settle();
+    const Holdings early = zone.cells;
+    zone.finish("b");
+    zone.settle();
+    ASSERT_THAT(zone.places(), ElementsAre(2, 0, 1));
+
+    Holding& restored = zone.cells.held["b"] = early.held.at("b");
+    restored.share.set_is_restored(true);
+    restored.sated_at = 0;
+    zone.cells.held["c"].read_at = restored.version_seen_at = Time{1s};
+    for (const char* cell : {"b", "c", "b", "c"}) {
+      Holdings seen = zone.cells;
+      (seen.held["a"] = early.held.at("a")).answers = false;
+      if (!has_an_old_reading) seen.held.erase("a");
+      if (const auto next = next_holding(cell, seen)) zone.write(*next);
+    }
+    EXPECT_THAT(zone.places(), ElementsAre(2, 0, 1));
+    EXPECT_TRUE(restored.share.is_restored());
+
+    zone.cells.held["a"].read_at = Time{1s};
+    zone.settle();
+    EXPECT_FALSE(restored.share.is_restored());
+    EXPECT_EQ(zone.most_out(), 3);
+  }
+}
+
 TEST(Shares, NoCellBeginsAnythingWhileTheOthersUseUpALoweredLimit) {
   Model zone(6, {100, 100, 100});
   zone.settle();

@@ -78,6 +78,20 @@ def test_a_host_that_a_restore_has_made_ready_again_waits_for_the_one_in_hand(zo
     take()
 
 
+@pytest.mark.parametrize("kind", ["rollout", "drain"])
+def test_a_restored_cell_resumes_only_once_it_has_heard_from_the_others(zone, tmp_path, kind):
+    if kind == "rollout":
+        zone.run("rollout", "start", name := "k", "--all", "--max-hosts", 2)
+    else:
+        zone.run("vm", "create", "later", "--on", "host-0", *SMALL, "--notice", "1h")
+        name = zone.json("drain", "host-0", "host-1", "--parallel", 2, "--no-wait")["name"]
+    zone.cells[0].run("cluster", "backup", tmp_path / "backup")
+    store.restore(zone.cells[0], tmp_path / "backup")
+    assert "only the other cells know" in zone.run("--cell", "cell-0", kind, "resume", name, status=4).stderr
+    zone.run(kind, "resume", name)
+    assert zone.items(kind, "show", name)[0]["state"] == "RUNNING"
+
+
 def test_an_incomplete_rollout_runs_again_for_a_retry(zone):
     zone.run("rollout", "start", "k", "--all", "--max-failures", 3, "--exec", "test $1 != host-0", status=1)
     zone.run("rollout", "retry", "k", "host-0")

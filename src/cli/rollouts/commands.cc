@@ -133,6 +133,8 @@ void add_retry(CLI::App& rollout, Context& context) {
   CLI::App& command = add_command(rollout, "retry", "Try a failed host again, once the rollout has a place for it",
                                   {"baton rollout retry kernel host-0"});
   auto& request = on_run<Request>(command, [&](Request given) {
+    // A restored cell must first hear from them.
+    tell_other_cells(context, given.rollout());
     const v1::RolloutHost host = context.client().call(&Stub::ReportRolloutHost, context.dated(given));
     context.print({outcome(host), to_json(host)});
     tell_other_cells(context, given.rollout());

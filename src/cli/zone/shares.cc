@@ -28,7 +28,7 @@ bool is_first(const ZoneShare& share) {
   return share.cell() == share.cells(0);
 }
 
-// Below 0 if the zone's limit was lowered by more than the first cell had, or if a restored cell gave a place twice.
+// Below 0 if the zone's limit was lowered by more than the first cell had.
 int64_t balance(const ZoneShare& share) {
   int64_t places = is_first(share) ? share.limit() : 0;
   for (const auto& [cell, count] : share.received()) places += static_cast<int64_t>(count);
@@ -56,6 +56,10 @@ int64_t need_of(const Holding& holding) {
   return std::max(holding.taken, std::min(holding.wanted, holding.sated_at.value_or(UINT32_MAX)));
 }
 
+bool are_all_known(const ZoneShare& own, const Holdings& all) {
+  return std::cmp_equal(all.held.size() + all.gone.size(), own.cells_size());
+}
+
 // A retry makes a rollout that is over run again.
 ZoneShare::Stage stage_of(const ZoneShare& own, const Holdings& all) {
   const auto holdings = all.held | std::views::values;
@@ -64,19 +68,25 @@ ZoneShare::Stage stage_of(const ZoneShare& own, const Holdings& all) {
     return ZoneShare::STARTING;
   if (std::ranges::any_of(holdings, [](const Holding& each) { return each.answers && !each.is_over; }))
     return ZoneShare::STARTED;
-  const bool are_all_known = std::cmp_equal(all.held.size() + all.gone.size(), own.cells_size());
-  if (are_all_known && std::ranges::all_of(holdings, &Holding::is_over)) return ZoneShare::OVER;
+  if (are_all_known(own, all) && std::ranges::all_of(holdings, &Holding::is_over)) return ZoneShare::OVER;
   return std::max(own.stage(), ZoneShare::STARTED);
+}
+
+// Whether a restored cell has seen all that the others have received from it.
+bool has_heard_from_all(const Holding& own, const Holdings& all) {
+  const auto is_fresh = [&](const Holding& other) {
+    return other.share.cell() == own.share.cell() || other.read_at >= own.version_seen_at;
+  };
+  return are_all_known(own.share, all) && std::ranges::all_of(all.held | std::views::values, is_fresh);
 }
 
 // Whoever made a cell keep places unused may have known more of the others than this command does. So that stays as it
 // is until this command has read them all since.
 int64_t withheld_for_unread(const Holding& own, const Holdings& all) {
-  const bool are_all_known = std::cmp_equal(all.held.size() + all.gone.size(), own.share.cells_size());
   const auto is_older = [&](const Holding& other) {
     return other.share.cell() != own.share.cell() && other.answers && other.read_at < own.version_seen_at;
   };
-  if (are_all_known && std::ranges::none_of(all.held | std::views::values, is_older)) return 0;
+  if (are_all_known(own.share, all) && std::ranges::none_of(all.held | std::views::values, is_older)) return 0;
   if (own.share.stage() == ZoneShare::STARTING || own.share.limit() == 0) return 0;
   return std::max<int64_t>(0, balance(own.share) - own.places);
 }
@@ -175,12 +185,13 @@ std::optional<Holding> next_holding(const std::string& cell, const Holdings& all
   for (const auto& [other, holding] : all.held) {
     if (other != cell) learn_from(holding, share);
   }
+  if (has_heard_from_all(before, all)) share.clear_is_restored();
   if (limits.limit && *limits.limit != share.limit()) change_limit(share, *limits.limit);
   if (!own.is_over) share.clear_failures_are_excused();
   if (limits.cap_bytes_per_s) share.set_cap_bytes_per_s(*limits.cap_bytes_per_s);
 
   own.places = 0;
-  if (share.stage() != ZoneShare::STARTING && share.limit() > 0) {
+  if (share.stage() != ZoneShare::STARTING && share.limit() > 0 && !share.is_restored()) {
     const bool has_new_places =
         is_first(share) && (before.share.stage() == ZoneShare::STARTING || share.limit() > before.share.limit());
     const int64_t withheld = withheld_for_unread(before, all);

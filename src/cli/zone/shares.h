@@ -8,7 +8,8 @@
 //
 // The counts only rise, and the second write only copies. So any number of commands may do this at once, from readings
 // of any age, and may die between any two writes: no place is counted twice, and none is lost. Only a cell's own record
-// can give its places away, so one that does not answer keeps them.
+// can give its places away, so one that does not answer keeps them. A restored cell may have lost the count of a
+// gift, so it neither uses nor gives a place until it has read every other cell's receipts.
 //
 // A cell can also come to use more than it holds with no gift: the limit is lowered, a host that was done dies, or its
 // store is restored. The others then keep their own limits below what they hold, by as much.

@@ -125,6 +125,7 @@ absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const v1::ChangeRequ
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), parts.context);
   if (state == v1::Drain::RUNNING) {
     absl::Status status = yield_to_later_calls(write, halt_of(drain->hosts), seen, parts.context.fleet);
+    status.Update(check_share_is_known(drain->stored().zone(), "drain " + name));
     if (!status.ok()) return status;
   }
   return unless_overtaken(std::move(write), subjects, seen, parts.context.fleet);
@@ -154,7 +155,7 @@ absl::StatusOr<Calls::Write> plan_update(const Context& context, const v1::Updat
   v1::Drain& stored = *record.mutable_drain();
   if (request.has_zone()) {
     absl::Status status = seen.status();
-    status.Update(replace_zone(*stored.mutable_zone(), request.zone(), "drain " + drain->name));
+    status.Update(replace_zone(*stored.mutable_zone(), request.zone(), "drain " + drain->name, context));
     if (!status.ok()) return status;
   } else if (is_over(stored)) {
     return refused("drain {} is already over; start another", drain->name);

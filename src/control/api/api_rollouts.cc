@@ -142,6 +142,7 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartRolloutRequ
   if (!hosts.ok()) return hosts.status();
   record.mutable_rollout()->set_created_at(context.wall_ms());
   record.set_generation(context.store.position().generation());
+  if (request.has_zone()) record.mutable_rollout()->mutable_zone()->set_generation(record.generation());
   record.set_started_at(context.clock.now_ms());
   record.set_resumed_at(record.started_at());
   Calls::Write write{.names = {request.name()},
@@ -170,6 +171,8 @@ absl::StatusOr<Calls::Write> plan_state(const Context& context, const v1::Change
   record.mutable_rollout()->set_state(state);
   record.mutable_rollout()->clear_halt_reason();
   if (state == v1::Rollout::RUNNING) {
+    if (absl::Status status = check_share_is_known(rollout->stored().zone(), "rollout " + rollout->name); !status.ok())
+      return status;
     record.set_round(record.round() + 1);
     let_run(record, context);
   }
@@ -233,7 +236,7 @@ absl::StatusOr<Calls::Write> plan_update(const Parts& parts, const v1::UpdateRol
   Calls::Write write{.names = {rollout->name}, .detail = changes.for_audit()};
   absl::Status status;
   if (request.has_zone()) {
-    status = replace_zone(*stored.mutable_zone(), request.zone(), "rollout " + rollout->name);
+    status = replace_zone(*stored.mutable_zone(), request.zone(), "rollout " + rollout->name, parts.context);
   } else if (!changes.empty()) {
     if (rollout->is_over()) return refused("rollout {} is already over; start another", rollout->name);
     if (stored.has_zone() && (request.has_max_hosts() || request.has_cap_bytes_per_s()))
@@ -401,6 +404,7 @@ absl::StatusOr<Calls::Write> plan_retry(const Parts& parts, const Rollout& rollo
   cluster::RolloutRecord record = rollout.record;
   if (rollout.is_over()) {
     absl::Status status = check_no_other_runs(fleet);
+    status.Update(check_share_is_known(rollout.stored().zone(), "rollout " + rollout.name));
     status.Update(yield_to_later_calls(write, state_of_rollouts(), seen, fleet));
     if (!status.ok()) return status;
     write.decides.push_back(state_of_rollouts());

@@ -1,4 +1,5 @@
-// A cell reads only the id and the version of a zone's share. The rest is its callers' to keep.
+// A cell reads only the id and the version of a zone's share, and marks it after a restore. The rest is its callers' to
+// keep.
 #include "control/api/steering.h"
 
 #include "control/api/policies.h"
@@ -25,14 +26,24 @@ absl::Status validate(const v1::ZoneShare& zone) {
   return checks.status();
 }
 
-absl::Status replace_zone(v1::ZoneShare& stored, const v1::ZoneShare& next, const std::string& subject) {
+absl::Status replace_zone(v1::ZoneShare& stored, const v1::ZoneShare& next, const std::string& subject,
+                          const Context& context) {
   if (stored.id() != next.id()) return absl::AbortedError(subject + " is not part of that work across cells");
   if (next.version() != stored.version() + 1) {
     return absl::AbortedError(
         fmt::format("the zone's share of {} is at version {}; read it again", subject, stored.version()));
   }
   stored = next;
+  stored.set_generation(context.store.position().generation());
   return absl::OkStatus();
+}
+
+absl::Status check_share_is_known(const v1::ZoneShare& zone, const std::string& subject) {
+  if (!zone.is_restored()) return absl::OkStatus();
+  return refused(
+      "this cell's store was restored, so only the other cells know which places of {} it had given them. "
+      "Resume it with `baton --zone` once they all answer, or cancel it and start another",
+      subject);
 }
 
 absl::Status is_part_of_a_zone(const std::string& subject) {

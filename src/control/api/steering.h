@@ -30,7 +30,10 @@ class LimitChanges {
 
 absl::Status validate(const v1::ZoneShare& zone);
 // The compare-and-set of a drain or rollout across cells. `subject` is "drain NAME" or "rollout NAME".
-absl::Status replace_zone(v1::ZoneShare& stored, const v1::ZoneShare& next, const std::string& subject);
+absl::Status replace_zone(v1::ZoneShare& stored, const v1::ZoneShare& next, const std::string& subject,
+                          const Context& context);
+// For whatever would let it use its places again.
+absl::Status check_share_is_known(const v1::ZoneShare& zone, const std::string& subject);
 // The refusal of a change to one cell's share of a limit.
 absl::Status is_part_of_a_zone(const std::string& subject);
 

@@ -41,6 +41,7 @@ absl::StatusOr<NewDrain> plan_drain(const v1::StartDrainRequest& request, const 
   drain.set_created_at(context.wall_ms());
   *record.mutable_created() = context.moment();
   record.set_generation(context.store.position().generation());
+  if (drain.has_zone()) drain.mutable_zone()->set_generation(record.generation());
   if (noticed_at) record.set_noticed_at(*noticed_at);
   record.mutable_hosts()->Add(hosts->begin(), hosts->end());
   store::Transaction transaction;

@@ -23,6 +23,11 @@ constexpr char kAnyRack[] = "*";
 // Placement takes about 10 ms to count so many hosts again.
 constexpr size_t kAnnouncedAtOnce = 500;
 
+// The records that were lost may have given some of its places to other cells.
+void note_restore(v1::ZoneShare& share, uint64_t generation) {
+  if (share.generation() != generation) share.set_is_restored(true);
+}
+
 template <typename Set>
 void set_member(Set& set, const typename Set::value_type& member, bool present) {
   if (present) {
@@ -493,6 +498,7 @@ void Fleet::apply_drain(const std::string& name, const std::string* value, Revis
   if (drain.record.generation() != generation_ && drain.stored().state() == v1::Drain::RUNNING) {
     drain.record.mutable_drain()->set_state(v1::Drain::PAUSED);
   }
+  if (drain.stored().has_zone()) note_restore(*drain.record.mutable_drain()->mutable_zone(), generation_);
   if (!is_over(drain.stored())) unfinished_drains_.insert(name);
   if (drain.stored().state() == v1::Drain::INCOMPLETE) incomplete_drains_.insert(name);
   stay_after(drain.record.created(), revision);
@@ -568,6 +574,7 @@ void Fleet::apply_rollout(const std::string& name, const std::string* value, Rev
   if (rollout.record.generation() != generation_ && !rollout.is_over()) {
     rollout.record.mutable_rollout()->set_state(v1::Rollout::PAUSED);
   }
+  if (rollout.stored().has_zone()) note_restore(*rollout.record.mutable_rollout()->mutable_zone(), generation_);
   rollout.on_record();
   const bool is_at_same_stage = stage() == stage_before;
   if (!value && rollout.steps.empty()) rollouts_.erase(name);
