@@ -1,6 +1,7 @@
 // How custody takes in events and talks to the store. custody_rules.cc decides what follows from them.
 #include "migration/ownership/custody.h"
 
+#include "base/check.h"
 #include "hypervisor/backends.h"
 #include "migration/ending.h"
 #include "migration/ownership/generations.h"
@@ -241,6 +242,8 @@ void Custody::end_attempt(Actions& actions) {
 }
 
 Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
+  BATON_CHECK(!source_ || !destination_);
+  BATON_CHECK(has_process() || (!source_ && !destination_));
   const Time attempt_due = advance_attempt(now, flow, actions);
   const bool had_attempt = source_ || destination_;
   wants_to_resume_ = wants_to_start_ = false;

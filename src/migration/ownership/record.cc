@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "hypervisor/backends.h"
 #include "migration/ending.h"
 
@@ -31,6 +32,7 @@ bool drop_leftover(VmRecord& record, const HostName& host, uint64_t up_to_attemp
 }
 
 void end_attempt(VmRecord& record, Ending ending) {
+  BATON_CHECK(record.has_attempt());
   ending.set_source(record.owner());
   ending.set_destination(record.attempt().destination());
   add_leftover(record, ending.source());
@@ -82,6 +84,8 @@ bool ask(VmRecord& record, Ending if_unarmed) {
 }
 
 void raise_epoch(VmRecord& record, const HostName& owner, RunNumber run) {
+  // Its destination may be running the VM under the next epoch.
+  BATON_CHECK(!record.has_attempt());
   record.set_owner(owner.value);
   record.set_epoch(record.epoch() + 1);
   record.set_epoch_run(run.value);

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "base/check.h"
 #include "hypervisor/backends.h"
 #include "hypervisor/peer_messages.h"
 #include "hypervisor/shape.h"
@@ -348,7 +349,16 @@ void Destination::measure_pause(Time now) {
   if (stage_ == Stage::kRunning && !pause_) pause_ = now - paused_at_.value_or(now);
 }
 
+void Destination::check_invariants() const {
+  const auto is_from = [this](Stage first) { return stage_ >= first && stage_ <= Stage::kRunning; };
+  BATON_CHECK(!is_from(Stage::kReceiving) || (dialect_ && accept_));
+  BATON_CHECK(!is_from(Stage::kVerifying) || finish_);
+  BATON_CHECK(ending_ || is_from(Stage::kStarting) == told_to_run_);
+  BATON_CHECK((stage_ == Stage::kDropped) == ending_.has_value());
+}
+
 Time Destination::advance(Time now, Actions& actions) {
+  check_invariants();
   began_ = std::min(began_, now);
   measure_pause(now);
   if (stage_ == Stage::kReady && dialect_ && accept_) {

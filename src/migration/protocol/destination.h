@@ -131,6 +131,7 @@ class Destination {
     std::string why;
   };
 
+  void check_invariants() const;
   bool can_resume() const { return resumable_ && stage_ == Stage::kReceiving && !finish_; }
   void resume(const peer::Resume& resume, Actions& actions);
   void cancel_turn(Actions& actions);

@@ -97,23 +97,23 @@ void Source::interrupt(Time now, const std::string& why, Actions& actions) {
 }
 
 void Source::on_new_link(Actions& actions) {
-  actions.to_peer(attempt_).mutable_resume()->set_number(++resumes_);
+  actions.to_peer(attempt_).mutable_resume()->set_number(++resumes_.count);
   readiness_->repeat_unanswered(actions);
 }
 
 void Source::on_transfer_resumed(Time now, const peer::Resumed& resumed, Actions& actions) {
-  if (!interrupted() || resumed.number() != resumes_) {
+  if (!interrupted() || resumed.number() != resumes_.count) {
     return protocol_error("an answer to a resume that was never sent", actions);
   }
   const uint64_t landed = std::reduce(resumed.chunks().begin(), resumed.chunks().end());
-  const bool sent_more = std::exchange(sent_at_resume_, flow_.sent) < flow_.sent;
-  const bool landed_more = std::exchange(landed_at_resume_, landed) < landed;
-  fruitless_links_ = sent_more && !landed_more ? fruitless_links_ + 1 : 0;
-  if (fruitless_links_ == kMaxFruitlessLinks) {
+  const bool sent_more = std::exchange(resumes_.sent, flow_.sent) < flow_.sent;
+  const bool landed_more = std::exchange(resumes_.landed, landed) < landed;
+  resumes_.fruitless_links = sent_more && !landed_more ? resumes_.fruitless_links + 1 : 0;
+  if (resumes_.fruitless_links == kMaxFruitlessLinks) {
     abandoned_ = true;
     cluster::Ending ending = blocked_path();
     *ending.mutable_failure()->mutable_detail() +=
-        fmt::format("; {} links in a row carried no state", fruitless_links_);
+        fmt::format("; {} links in a row carried no state", resumes_.fruitless_links);
     return end(std::move(ending), actions);
   }
   actions.note("transfer_resumed", "after " + to_string(now - interruption_->since));
@@ -158,7 +158,7 @@ void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
     case peer::Frame::kPrepared:
       return on_prepared(now, frame.prepared(), actions);
     case peer::Frame::kRunning:
-      destination_runs_ = granted();
+      if (grant_) grant_->destination_runs = true;
       return measure_pause(now);
     case peer::Frame::kAbort:
       abandoned_ = true;
@@ -185,7 +185,7 @@ void Source::on_accept(const peer::Accept& accept, Actions& actions) {
 void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   if (stage_ != Stage::kFinishing) return;
   if (now >= due()) return end(out_of_time(now), actions);
-  if (seal != stopped_->seal()) {
+  if (seal != pause_->stopped->seal()) {
     return end(failed_ending(v1::REASON_CHECKSUM, Retry::kMayHelp, "the destination prepared a different state"),
                actions);
   }
@@ -196,7 +196,7 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   // One round trip may be mostly the two hosts' lateness, which is allowed for below.
   const Duration measured = std::max(flow_.round_trip, flow_.latest_trip - 2 * lateness());
   // If this pause still keeps the link, those pings waited behind its own bytes, which have landed.
-  const Duration met = std::max(measured - demand_.pause_transfer, std::min(trip_before_pause_, measured));
+  const Duration met = std::max(measured - demand_.pause_transfer, std::min(pause_->trip_before, measured));
   // What the destination's other sources may add comes on top of that.
   const Duration known = std::max(met + turn_.value().queue, flow_.own_queue);
   // A queue that TCP flows keep grows by nearly half between one backing off and the next. The grant does not meet one
@@ -225,10 +225,10 @@ void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
       stage_ = Stage::kChecking;
       actions.add(action::Entered{v1::PHASE_PAUSED});
       on_devices(now, event.paused(), actions);
-      regrew_in_pause_ = devices_.regrown_since(paused_at_);
+      pause_->regrew = devices_.regrown_since(pause_->began);
       return;
     case vm::Event::kStopped:
-      if (stage_ == Stage::kStopping) stopped_ = event.stopped();
+      if (stage_ == Stage::kStopping) pause_->stopped = event.stopped();
       return;
     case vm::Event::kResumed:
       return on_resumed(now, event.resumed(), actions);
@@ -266,15 +266,17 @@ void Source::on_resumed(Time now, const vm::Resumed& resumed, Actions& actions) 
   demand_ = Demand{.urgency = Urgency::kLaterRound, .round = demand_.round, .lead = demand_.lead};
   tally_.set_pauses_undone(tally_.pauses_undone() + 1);
   count_undone_pause(now);
+  const std::vector<uint32_t> regrew = std::move(pause_->regrew);
+  pause_.reset();
   const Duration budget = std::exchange(limits_.pause_budget, operators_budget_);
   const uint32_t undone = pauses_undone();
   no_pause_before_ = now + std::min<Duration>(25ms * (1 << std::min(undone, 6U)), limits_.deadline / 40);
   give_turn_back(actions);
 
-  const std::string cause = by_watchdog || regrew_in_pause_.empty()
-                                ? fmt::format("the switchover would not fit the budget of {}", to_string(budget))
-                                : fmt::format("{} regrew as the pause began; {}", name_devices(regrew_in_pause_),
-                                              devices_.describe_loads(now));
+  const std::string cause =
+      by_watchdog || regrew.empty()
+          ? fmt::format("the switchover would not fit the budget of {}", to_string(budget))
+          : fmt::format("{} regrew as the pause began; {}", name_devices(regrew), devices_.describe_loads(now));
   actions.note(by_watchdog ? "pause_overran" : "pause_undone", cause);
   if (now >= due()) return end(too_late, actions);
   if (const auto voided = legacy_verdict()) return end(*voided, actions);
@@ -289,14 +291,14 @@ void Source::on_resumed(Time now, const vm::Resumed& resumed, Actions& actions) 
   cluster::Ending ending =
       failed_ending(v1::REASON_PAUSE_BUDGET, too_many ? Retry::kUseless : Retry::kMayHelp,
                     fmt::format("{} pauses had to be undone: {}", undone, cause), kAllowALongerPause);
-  end(blaming(std::move(ending), regrew_in_pause_), actions);
+  end(blaming(std::move(ending), regrew), actions);
 }
 
 // What a pause lasts beyond its budget is the doing of a host that stood still, and this agent may only have heard
 // late.
 void Source::count_undone_pause(Time now) {
-  if (!std::exchange(pause_uncounted_, false)) return;
-  convergence_.on_pause_undone(std::min(now - paused_at_, limits_.pause_budget));
+  if (!pause_ || std::exchange(pause_->is_counted_as_lost, true)) return;
+  convergence_.on_pause_undone(std::min(now - pause_->began, limits_.pause_budget));
 }
 
 // A hung device would hold up any other attempt too. A VM whose device died is started again, with new devices.
@@ -339,8 +341,7 @@ void Source::on_gave_up(Time now, Actions& actions) {
   if (stage_ != Stage::kGivingUp) return;
   stage_ = Stage::kGranted;
   demand_ = {};
-  granted_at_ = repeat_at_ = now;
-  repeat_after_ = std::max<Duration>(flow_.round_trip, 2ms);
+  grant_ = Grant{.given_at = now, .repeats = {.next = now, .interval = std::max<Duration>(flow_.round_trip, 2ms)}};
   actions.add(action::Entered{v1::PHASE_HANDOVER});
 }
 
@@ -378,7 +379,7 @@ void Source::on_claim(std::optional<uint64_t> shared, const std::string& obstacl
 
 // The destination's word or the record's, whichever comes first, ends the pause as the source sees it.
 void Source::measure_pause(Time now) {
-  if (granted() && tally_.pause_us() == 0) tally_.set_pause_us(to_us(now - paused_at_));
+  if (granted() && tally_.pause_us() == 0) tally_.set_pause_us(to_us(now - pause_->began));
 }
 
 void Source::on_record_closed(Time now, Actions& actions) {

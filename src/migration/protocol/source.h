@@ -108,6 +108,40 @@ class Source {
     std::string why;
   };
 
+  struct Resumes {
+    uint64_t count = 0;
+    // What had been sent, and how many chunks had landed, at the last.
+    Bytes sent;
+    uint64_t landed = 0;
+    // How many links in a row have been sent chunks and delivered none.
+    uint32_t fruitless_links = 0;
+  };
+
+  struct Repeats {
+    Time next{};
+    Duration interval{};
+  };
+
+  struct Pause {
+    Time began{};
+    Duration trip_before{};
+    // How much sooner than usual the watchdog is to end it.
+    Duration margin{};
+    bool is_counted_as_lost = false;
+    std::vector<uint32_t> regrew;
+    // In kStopping.
+    Time last_round_by{};
+    // From kFinishing on, and perhaps sooner.
+    std::optional<vm::Stopped> stopped;
+  };
+
+  struct Grant {
+    Time given_at{};
+    Repeats repeats;
+    bool destination_runs = false;
+  };
+
+  void check_invariants() const;
   Situation situation(Time now) const;
   // It travels as a real guest's last device, but is none that an operator knows of.
   bool is_qemus_stream(uint32_t device) const { return is_real_guest_ && device + 1 == devices_.all().size(); }
@@ -123,7 +157,7 @@ class Source {
 
   Duration guest_lost() const { return limits_.lost_earlier + convergence_.guest_lost(); }
   // By then the watchdog has ended the pause, unless the VM's process is not running.
-  Time pause_is_over_at() const { return paused_at_ + limits_.pause_budget + host_.tick; }
+  Time pause_is_over_at() const { return pause_->began + limits_.pause_budget + host_.tick; }
 
   void on_accept(const peer::Accept& accept, Actions& actions);
   void interrupt(Time now, const std::string& why, Actions& actions);
@@ -211,18 +245,11 @@ class Source {
 
   bool resumable_ = false;
   std::optional<Interruption> interruption_;
-  uint64_t resumes_ = 0;
-  // What had been sent, and how many chunks had landed, when it last resumed; and how many links in a row have been
-  // sent chunks and delivered none.
-  Bytes sent_at_resume_;
-  uint64_t landed_at_resume_ = 0;
-  uint32_t fruitless_links_ = 0;
+  Resumes resumes_;
   // See Flow. It holds from link to link, until some state arrives.
   bool path_is_blocked_ = false;
 
-  // For offers, and then for grants.
-  Time repeat_at_{};
-  Duration repeat_after_{};
+  Repeats offers_;
 
   uint64_t turns_ = 0;
   std::optional<Turn> turn_;
@@ -232,19 +259,12 @@ class Source {
   Time no_pause_before_{};
   // When a pause was first postponed because a host was running late.
   std::optional<Time> postponed_at_;
-  Time paused_at_{};
-  Duration trip_before_pause_{};
-  // The latest pause has yet to be counted as lost to the guest.
-  bool pause_uncounted_ = false;
-  // How much sooner than usual the watchdog is to end this pause.
-  Duration margin_{};
-  std::vector<uint32_t> regrew_in_pause_;
   bool waited_in_pause_ = false;
   bool awaits_last_writes_ = false;
-  Time last_round_by_{};
-  std::optional<vm::Stopped> stopped_;
-  Time granted_at_{};
-  bool destination_runs_ = false;
+  // From kPausing until the VM has resumed. An attempt that ends in a pause keeps it.
+  std::optional<Pause> pause_;
+  // In kGranted.
+  std::optional<Grant> grant_;
   v1::Tally tally_;
 };
 

@@ -46,7 +46,17 @@ cluster::Ending never_connected(const HostName& destination) {
 
 }  // namespace
 
+void Source::check_invariants() const {
+  const auto is_from = [this](Stage first) { return stage_ >= first && stage_ <= Stage::kGranted; };
+  BATON_CHECK(!is_from(Stage::kStarting) || readiness_);
+  BATON_CHECK(ending_ || is_from(Stage::kPausing) == pause_.has_value());
+  BATON_CHECK(!is_from(Stage::kFinishing) || pause_->stopped);
+  BATON_CHECK(granted() == grant_.has_value());
+  BATON_CHECK((stage_ > Stage::kGranted) == ending_.has_value());
+}
+
 Time Source::advance(Time now, const Flow& flow, Actions& actions) {
+  check_invariants();
   began_ = std::min(began_, now);
   if (interrupted() || flow.destination_is_held_up) devices_.on_silence(now);
   if (interrupted()) return await_link(situation(now), actions);
@@ -93,8 +103,9 @@ cluster::Ending Source::out_of_time(Time now) const {
   return failed_ending(
       v1::REASON_DEADLINE, Retry::kUseless,
       fmt::format("time ran out after {}: {}", to_string(now - queue_left_at_),
-                  silent ? "the VM's process on the source had yet to answer"
-                         : fmt::format("the VM had been paused for {}, and was resumed", to_string(now - paused_at_))),
+                  silent
+                      ? "the VM's process on the source had yet to answer"
+                      : fmt::format("the VM had been paused for {}, and was resumed", to_string(now - pause_->began))),
       silent ? fmt::format("check that VM's process on {}", host_.name.value) : "allow a longer deadline");
 }
 
@@ -141,15 +152,15 @@ Time Source::offer(const Situation& situation, Actions& actions) {
     return kNever;
   }
   if (!readiness_) return host_.next_tick(situation.now, kTicksWhileWaiting);
-  if (situation.now >= repeat_at_) {
+  if (situation.now >= offers_.next) {
     peer::Offer& offer = *actions.to_peer(attempt_).mutable_offer();
     offer.set_resumable(readiness_->dialect() == Dialect::kReusable);
     offer.set_lineage(lineage_);
     offer.set_allows_claiming_first(is_real_guest_);
-    repeat_after_ = std::clamp<Duration>(2 * repeat_after_, host_.tick / 16, 2 * host_.tick);
-    repeat_at_ = situation.now + repeat_after_;
+    offers_.interval = std::clamp<Duration>(2 * offers_.interval, host_.tick / 16, 2 * host_.tick);
+    offers_.next = situation.now + offers_.interval;
   }
-  return repeat_at_;
+  return offers_.next;
 }
 
 Time Source::await_link(const Situation& situation, Actions& actions) {
@@ -312,14 +323,12 @@ bool Source::postpone_for_late_hosts(const Situation& situation) {
 }
 
 void Source::pause(const Situation& situation, Actions& actions) {
-  BATON_CHECK(stage_ == Stage::kPrecopy && turn_ && turn_->granted_at);
+  BATON_CHECK(stage_ == Stage::kPrecopy && turn_ && turn_->granted_at && armed_ && claimed_);
   BATON_CHECK(guest_lost() < limits_.allowance);
   stage_ = Stage::kPausing;
-  paused_at_ = situation.now;
-  pause_uncounted_ = true;
+  pause_ = Pause{.began = situation.now, .trip_before = flow_.round_trip};
   limits_.pause_budget = std::min(limits_.pause_budget, limits_.allowance - guest_lost());
   convergence_.on_pause(situation.now);
-  regrew_in_pause_.clear();
   tally_.set_predicted_pause_us(to_us(situation.pause_with_flush() + claim_time_ + lock_time_));
   demand_.urgency = Urgency::kPaused;
   demand_.watches_destination = false;
@@ -327,16 +336,15 @@ void Source::pause(const Situation& situation, Actions& actions) {
   demand_.pause_size = situation.left();
   demand_.stop_time = devices_.stop_time();
   demand_.keeps_link = grant_needs_quiet(situation);
-  trip_before_pause_ = flow_.round_trip;
   // A longer pause is mostly a wait for its devices.
   demand_.clear_path_until = situation.now + 2 * host_.tick;
-  margin_ = margin_for_a_stall(situation);
+  pause_->margin = margin_for_a_stall(situation);
   vm::Pause& command = *actions.to_vm(attempt_).mutable_pause();
   command.set_budget_us(to_us(limits_.pause_budget));
   command.set_until_deadline_us(to_us(std::max<Duration>(due() - situation.now, 1us)));
   // A host that is late to run the agent will be late to run the watchdog. A long pause has no time to give it.
   const Duration spare = scaled(limits_.pause_budget, 0.8) - 2 * pause_without_stalls(situation, lateness());
-  command.set_early_us(to_us(std::max(std::min({stall(), limits_.pause_budget / 3, spare}), margin_)));
+  command.set_early_us(to_us(std::max(std::min({stall(), limits_.pause_budget / 3, spare}), pause_->margin)));
 }
 
 // A light pause that has taken half its budget has met a stalled host, and one more stall would break the promise.
@@ -377,14 +385,13 @@ void Source::give_turn_back(Actions& actions) {
 
 Time Source::check_again(const Situation& situation, Actions& actions) {
   const Duration pause =
-      situation.now - paused_at_ + pause_without_stalls(situation, lateness()) - devices_.stop_time();
+      situation.now - pause_->began + pause_without_stalls(situation, lateness()) - devices_.stop_time();
   // The first check left a fifth of the budget spare. Some of that may go now, rather than the whole pause.
-  const bool fits = situation.fits(scaled(pause, 0.96) + margin_) && devices_.unbelievable().empty();
+  const bool fits = situation.fits(scaled(pause, 0.96) + pause_->margin) && devices_.unbelievable().empty();
   if (limits_.long_pause && devices_.waiting().empty()) readiness_->on_all_else_ready(actions);
   if (fits && readiness_->open()) {
     stage_ = Stage::kStopping;
-    stopped_.reset();
-    last_round_by_ = situation.now + situation.time_to_send(flow_.memory_left);
+    pause_->last_round_by = situation.now + situation.time_to_send(flow_.memory_left);
     // The watchdog may yet return the attempt to precopy. But chunks may now be repeated on other channels, and then a
     // count for each channel no longer says which have landed.
     resumable_ = false;
@@ -397,7 +404,7 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
   // A wait is chosen, so it leaves more of the budget to a host that is slow to run. A long pause has no other choice.
   const double caution = limits_.long_pause ? 0.9 : 1.25;
   const Duration with_wait = pause + wait.value_or(Duration{}) + flow_.round_trip;
-  const bool will_wait = limits_.long_pause ? paused_at_ + with_wait < due() : may_wait;
+  const bool will_wait = limits_.long_pause ? pause_->began + with_wait < due() : may_wait;
   if (fits && wait && will_wait && situation.fits(scaled(with_wait, caution))) {
     if (!std::exchange(waited_in_pause_, true)) actions.note("waited_in_pause");
     return situation.now + host_.tick / 8;
@@ -410,14 +417,14 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
 // Most of what is dirty is hot, and would be sent twice if it went before the last writes are known. The link idles
 // for that no longer than it would take to send.
 Time Source::begin_last_round(Time now) {
-  if (awaits_last_writes_ && now < last_round_by_) return last_round_by_;
+  if (awaits_last_writes_ && now < pause_->last_round_by) return pause_->last_round_by;
   ++demand_.round;
   demand_.to_the_end = true;
   return kNever;
 }
 
 void Source::finish(Time now, Actions& actions) {
-  if (!stopped_ || flow_.round != demand_.round || !flow_.round_sent) return;
+  if (!pause_->stopped || flow_.round != demand_.round || !flow_.round_sent) return;
   if (!flow_.memory_left.none()) {
     ++demand_.round;
     return;
@@ -426,9 +433,9 @@ void Source::finish(Time now, Actions& actions) {
   if (!demand_.keeps_link) demand_.pause_transfer = {};
   demand_.clear_path_until = {};
   peer::Finish& finish = *actions.to_peer(attempt_).mutable_finish();
-  *finish.mutable_seal() = stopped_->seal();
-  finish.set_machine_state(stopped_->machine_state());
-  finish.set_paused_for_us(to_us(now - paused_at_));
+  *finish.mutable_seal() = pause_->stopped->seal();
+  finish.set_machine_state(pause_->stopped->machine_state());
+  finish.set_paused_for_us(to_us(now - pause_->began));
   finish.set_guest_lost_us(tally().guest_lost_us());
   finish.set_memory_chunks(flow_.memory_chunks);
   for (const DeviceWatch::Device& device : devices_.all()) finish.add_stream_ends(device.offset);
@@ -436,25 +443,26 @@ void Source::finish(Time now, Actions& actions) {
 
 // One lost packet costs TCP 200 ms unless another follows it.
 Time Source::repeat_grant(Time now, Actions& actions) {
-  BATON_CHECK(stopped_ && !ending_);
-  if (abandoned_ || destination_runs_) return now + host_.tick;
-  if (now >= repeat_at_) {
-    *actions.to_peer(attempt_, /*twice=*/true).mutable_grant() = stopped_->seal();
-    repeat_at_ = now + repeat_after_;
-    repeat_after_ = std::min(scaled(repeat_after_, 1.5), host_.tick);
+  Repeats& repeats = grant_->repeats;
+  if (abandoned_ || grant_->destination_runs) return now + host_.tick;
+  if (now >= repeats.next) {
+    *actions.to_peer(attempt_, /*twice=*/true).mutable_grant() = pause_->stopped->seal();
+    repeats.next = now + repeats.interval;
+    repeats.interval = std::min(scaled(repeats.interval, 1.5), host_.tick);
   }
-  return repeat_at_;
+  return repeats.next;
 }
 
 bool Source::in_pause(Time now) const {
   if (!granted()) return stage_ >= Stage::kPausing && stage_ <= Stage::kGivingUp && now < pause_is_over_at();
-  return !destination_runs_ && now < paused_at_ + limits_.pause_budget;
+  return !grant_->destination_runs && now < pause_->began + limits_.pause_budget;
 }
 
 bool Source::wants_to_ask(Time now) const {
+  if (!grant_) return false;
   // A destination that runs the VM will say so unasked. Asking then only shows operators who is waited for.
-  const Duration patience = destination_runs_ ? 2s : std::max(limits_.pause_budget / 2, 4 * flow_.round_trip);
-  return granted() && (abandoned_ || now - granted_at_ >= patience);
+  const Duration patience = grant_->destination_runs ? 2s : std::max(limits_.pause_budget / 2, 4 * flow_.round_trip);
+  return abandoned_ || now - grant_->given_at >= patience;
 }
 
 std::optional<cluster::Ending> Source::legacy_verdict() const {
