@@ -323,7 +323,7 @@ bool Source::postpone_for_late_hosts(const Situation& situation) {
 }
 
 void Source::pause(const Situation& situation, Actions& actions) {
-  BATON_CHECK(stage_ == Stage::kPrecopy && turn_ && turn_->granted_at && armed_ && claimed_);
+  BATON_CHECK(stage_ == Stage::kPrecopy && turn_ && turn_->granted_at && armed_);
   BATON_CHECK(guest_lost() < limits_.allowance);
   stage_ = Stage::kPausing;
   pause_ = Pause{.began = situation.now, .trip_before = flow_.round_trip};
