@@ -8,7 +8,7 @@ namespace baton::cli::libvirt {
 namespace {
 
 // libvirt orders a bus's disks by their targets: vda, ..., vdz, vdaa.
-std::vector<Element> in_guests_order(std::vector<Element> disks) {
+std::vector<Element> in_libvirts_order(std::vector<Element> disks) {
   std::map<std::string, size_t> buses;
   for (const Element disk : disks) buses.emplace(Xml::peek(disk, "target/@bus"), buses.size());
   std::ranges::stable_sort(disks, {}, [&](Element disk) {
@@ -22,15 +22,39 @@ bool is_virtio(Element disk) {
   return Xml::has(disk, "target[@bus='virtio' or (not(@bus) and starts-with(@dev, 'vd'))]");
 }
 
-// Baton boots from the first.
-void put_boot_disk_first(Reading& reading, std::vector<Element>& disks) {
-  reading.xml.take_all(reading.xml.root(), "os/boot/@dev[.='hd' or .='cdrom'] | devices/disk/boot/@order");
+// The guest never sees a target. It names virtio disks in the order of their PCI addresses, and libvirt gives a new
+// disk the address of one that was detached. Where the XML lacks some addresses, libvirt assigns them in its own order.
+void put_in_guests_order(std::vector<Element>& disks) {
+  const auto address_of = [](Element disk) {
+    const Element address = disk.child("address");
+    return std::tuple(address.attribute("bus").as_uint(), address.attribute("slot").as_uint(),
+                      address.attribute("function").as_uint());
+  };
+  std::vector<Element> sorted = disks;
+  std::erase_if(sorted, std::not_fn(is_virtio));
+  if (!std::ranges::all_of(sorted, [](Element disk) { return Xml::has(disk, "address/@slot"); })) return;
+  std::ranges::stable_sort(sorted, {}, address_of);
+  for (auto next = sorted.begin(); Element & disk : disks) {
+    if (is_virtio(disk)) disk = *next++;
+  }
+}
+
+// Of `disks`, which are in libvirt's order and not empty.
+Element boot_disk_of(Reading& reading, const std::vector<Element>& disks) {
   const bool cdrom_first = Xml::has(reading.xml.root(), "os/boot[1]/@dev = 'cdrom'");
-  const auto first = std::ranges::min_element(disks, {}, [&](Element disk) {
+  return std::ranges::min(disks, {}, [&](Element disk) {
     return std::pair(disk.child("boot").attribute("order").as_uint(UINT_MAX),
                      Xml::has(disk, "@device='cdrom'") != cdrom_first);
   });
-  if (first == disks.end()) return;
+}
+
+// Baton boots from the first.
+void put_in_order(Reading& reading, std::vector<Element>& disks) {
+  reading.xml.take_all(reading.xml.root(), "os/boot/@dev[.='hd' or .='cdrom'] | devices/disk/boot/@order");
+  if (disks.empty()) return;
+  const Element boot_disk = boot_disk_of(reading, disks);
+  put_in_guests_order(disks);
+  const auto first = std::ranges::find(disks, boot_disk);
   const auto is_named_alike = [&](Element disk) {
     return is_virtio(disk) == is_virtio(*first) &&
            Xml::has(disk, "@device='cdrom'") == Xml::has(*first, "@device='cdrom'");
@@ -97,13 +121,13 @@ void read_disks(Reading& reading) {
   const Element root = reading.xml.root();
   const std::string is_empty_drive = "(@device='cdrom' and not(source/@*[name() != 'index'])) or @device='floppy'";
   reading.lose(root, "devices/disk[" + is_empty_drive + "]", "the guest has no floppy, and no drive that is empty");
-  std::vector<Element> disks = in_guests_order(Xml::all(root, "devices/disk[not(" + is_empty_drive + ")]"));
+  std::vector<Element> disks = in_libvirts_order(Xml::all(root, "devices/disk[not(" + is_empty_drive + ")]"));
   std::erase_if(disks, [&](Element disk) {
     if (can_be_carried(reading, disk)) return false;
     reading.xml.take_all(disk, ". | @* | *");
     return true;
   });
-  put_boot_disk_first(reading, disks);
+  put_in_order(reading, disks);
   for (const Element disk : disks) read_disk(reading, disk);
 }
 

@@ -61,11 +61,15 @@ void read_device(Reading& reading, Element interface, const Choices& choices, v1
 // Returns the key that it used.
 std::string choose_network(Reading& reading, Element interface, const Choices& choices, v1::QemuNic& nic) {
   Xml& xml = reading.xml;
-  std::vector<std::string> keys{nic.mac()};
-  for (const char* path : {"source/@network", "source/@bridge", "source/@dev"})
-    keys.push_back(Xml::peek(interface, path));
+  // A port group's VLANs are in its network's XML. Only the XML of a running domain repeats them.
+  const std::string group = Xml::peek(interface, "source/@portgroup");
+  const bool has_unknown_vlans = !group.empty() && !qemu::has_vlans(nic);
+  std::vector<std::string> keys{nic.mac(), group};
+  for (const char* path : {"source/@network", "source/@bridge", "source/@dev"}) {
+    if (!has_unknown_vlans) keys.push_back(Xml::peek(interface, path));
+  }
   std::erase(keys, "");
-  const bool is_on_bridge = xml.take(interface, "@type") == "bridge";
+  const bool is_on_bridge = xml.take(interface, "@type") == "bridge" && !has_unknown_vlans;
   nic.set_bridge(xml.take(interface, "source/@bridge"));
   xml.take_all(interface, "source/@* | virtualport/@type[.='openvswitch']");
 
@@ -82,7 +86,9 @@ std::string choose_network(Reading& reading, Element interface, const Choices& c
   // Without a tag, a port of Neutron's integration bridge would be in every tenant's network.
   const bool is_neutrons = Xml::has(xml.root(), "metadata/*[contains(namespace-uri(), 'openstack.org')]");
   if (is_on_bridge && !is_neutrons) return "";
-  const char* why = is_neutrons ? "only Neutron knows this NIC's network" : "this NIC is not on a bridge of its host's";
+  const char* why = is_neutrons         ? "only Neutron knows this NIC's network"
+                    : has_unknown_vlans ? "only libvirt knows the VLANs of this NIC's port group"
+                                        : "this NIC is not on a bridge of its host's";
   reading.domain.obstacles.push_back({xml.part(interface), fmt::format("{}; give --network {}=BRIDGE[,vlan=ID]", why,
                                                                        keys.empty() ? "MAC" : keys.front())});
   return "";
@@ -97,6 +103,7 @@ void read_nics(Reading& reading, const Choices& choices) {
     read_device(reading, interface, choices, nic);
     read_vlans(reading, interface, nic);
     used.insert(choose_network(reading, interface, choices, nic));
+    if (Xml::has(interface, "source/@portgroup")) used.insert(Xml::peek(interface, "source/@network"));
   }
   for (const auto& [key, unused] : choices.networks) {
     if (used.contains(key)) continue;

@@ -207,6 +207,35 @@ def test_disks_are_in_the_order_of_their_targets_and_the_one_that_boots_is_first
     assert images("<boot order='1'/>") == (["web/web.qcow2", "web/root.qcow2"], 1)
 
 
+def test_disks_have_the_names_that_their_pci_addresses_gave_them(site):
+    """libvirt gives a new disk the address of one that was detached, so this guest's vdb is the XML's vdd."""
+
+    def domain(**buses):
+        for name in buses:
+            (site.folder / name).write_bytes(name.encode().ljust(1 << 20))
+        address = "<address type='pci' domain='0x0000' bus='{:#04x}' slot='0x00' function='0x0'/>"
+        return small(site, "".join(disk(site.folder / n, n, "raw", address.format(bus)) for n, bus in buses.items()))
+
+    found = plan(site, domain(vda=4, vdb=3))
+    assert found["spec"]["qemu"]["disks"][0]["image"] == "web/vda"
+    assert any("their names change" in loss["meaning"] for loss in found["losses"])
+
+    run(site, domain(vda=3, vdc=10, vdd=4), "--accept-losses")
+    guest = Guest.existing(site.cluster, "web")
+    guest.stat()
+    assert shell(guest, "for disk in /dev/vd?; do head -c 4 $disk; done") == "vda vdd vdc"
+
+
+def test_a_nic_of_a_port_group_is_not_put_where_the_rest_of_its_network_goes(site):
+    """The group's VLANs are in the network's XML, and a port with none is in every VLAN."""
+    text = small(site, interface(source="type='network'><source network='ovs' portgroup='tenants'/"))
+    refusal = run(site, text, "--accept-losses", status=4).stdout
+    assert "port group" in refusal and "--network 52:54:00:00:00:01=BRIDGE" in refusal
+    assert "port group" in run(site, text, "--network", "ovs=br0", "--accept-losses", status=4).stdout
+    (nic,) = plan(site, text, "--network", "tenants=br0,vlan=7")["spec"]["qemu"]["nics"]
+    assert (nic["bridge"], nic["vlan"]) == ("br0", 7)
+
+
 def test_input_that_is_not_a_domain_gets_a_clear_error(site):
     whole = small(site)
     for text, why in {
