@@ -17,7 +17,7 @@ FIRST_HOST = "host-1"
 # The emulator carries a few MiB a second, so the devices are small.
 USUAL = {"initial_blocks": 4, "bulk_blocks": 2, "final_blocks": 1, "load_ms": 500, "tick_ms": 250, "transition_ms": 0}
 TRIGGERS = """regrow_every_ms regrow_after_read_ms regrow_on_urgent_query regrow_on_peer_p2p regrow_on_own_p2p fail_queries
-refuse_stops break_on_stop""".split()
+refuse_stops break_on_stop reset_on_start""".split()
 ALL_DEVICES = "/sys/bus/mdev/devices/*/accel /sys/bus/pci/drivers/accel_vfio_pci/0*/accel"
 
 
@@ -52,6 +52,8 @@ class AcceleratedGuest:
         self.rounds = 0
         self.seeds: list[int] = []
         self.moves = 0
+        # In its last move, from when its devices stopped. Below 0, they had loaded their initial state by then.
+        self.loads_ended_ms = 0
 
     @property
     def host(self) -> str:
@@ -120,6 +122,7 @@ class AcceleratedGuest:
         statuses = self.check()
         assert migration["state"] == "COMPLETED" and self.host == to, migration.get("failure")
         assert int(migration["tally"]["pause_us"]) <= 1000 * migration["settings"]["pause_budget_ms"]
+        self.loads_ended_ms = max(status["load_ended_ms"] for status in statuses)
         assert not any(status["loaded_in_pause"] for status in statuses), f"a load in the pause: {statuses}"
         return migration
 

@@ -153,5 +153,15 @@ TEST_F(VfioFunction, AResetWhileItsGuestIsStoppedIsNeverPassedOff) {
   EXPECT_THROW(function.enter(Activity::kRunning), StateLost);
 }
 
+// A reset makes the command that is under way fail, and mlx5 then carries it out before it returns.
+TEST_F(VfioFunction, AResetThatMakesAChangeOfStateFailIsNeverPassedOff) {
+  function.enter(Activity::kStopped);
+  when_entering(State::kRunningP2p, [&] {
+    device->state = State::kRunning;
+    throw_system_error("would not start", EIO);
+  });
+  EXPECT_THROW(function.enter(Activity::kQuiet), StateLost);
+}
+
 }  // namespace
 }  // namespace baton::qemu::vfio

@@ -44,6 +44,8 @@ struct settings {
 	u32 fail_queries, refuse_stops;
 	// It fires once: the device goes to ERROR in place of PRE_COPY_P2P.
 	u32 break_on_stop;
+	// It fires once: a reset makes it fail to leave STOP. As with mlx5, it is then RUNNING, with none of its state.
+	u32 reset_on_start;
 };
 
 struct accel {
@@ -70,8 +72,8 @@ struct accel {
 	unsigned long read_at, stopped_at, loaded_at;
 	// On a destination: how far its clock is ahead of the source's, plus the quickest journey of any record.
 	u32 clock_lead;
-	// And whether that load ended after the source's device had stopped running.
-	bool loaded_in_pause;
+	// And how long after the source's device had stopped running that load ended. It is too low by that journey.
+	s32 load_ended_ms;
 	// The pages of the ring that it has written since its log was last read.
 	unsigned long written;
 };
@@ -84,6 +86,7 @@ extern const struct vfio_migration_ops migration_operations;
 extern const struct vfio_log_ops log_operations;
 
 void tick(struct work_struct *work);
+void reset(struct accel *a);
 void close_stream(struct accel *a);
 
 static inline struct accel *of(struct vfio_device *vfio)

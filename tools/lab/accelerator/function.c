@@ -35,14 +35,20 @@ void tick(struct work_struct *work)
 	schedule_delayed_work(&a->tick, msecs_to_jiffies(max(a->set.tick_ms, 1u)));
 }
 
-static void reset(struct accel *a)
+// The caller holds its lock.
+void reset(struct accel *a)
 {
-	guard(mutex)(&a->lock);
 	close_stream(a);
 	a->state = VFIO_DEVICE_STATE_RUNNING;
 	a->registers = (struct registers){ .seed = get_random_u32(), .generation = 1 };
 	a->regrew_at = jiffies;
 	memset(a->versions, 0, sizeof(a->versions));
+}
+
+static void lock_and_reset(struct accel *a)
+{
+	guard(mutex)(&a->lock);
+	reset(a);
 }
 
 static u32 read_register(struct accel *a, u32 offset)
@@ -127,7 +133,7 @@ static long device_ioctl(struct vfio_device *vfio, unsigned int command, unsigne
 	u32 words[4];
 
 	if (command == VFIO_DEVICE_RESET) {
-		reset(of(vfio));
+		lock_and_reset(of(vfio));
 		return 0;
 	}
 	if (command != VFIO_DEVICE_GET_INFO && command != VFIO_DEVICE_GET_IRQ_INFO)
@@ -148,7 +154,7 @@ static int open_device(struct vfio_device *vfio)
 {
 	struct accel *a = of(vfio);
 
-	reset(a);
+	lock_and_reset(a);
 	memset(a->config, 0, sizeof(a->config));
 	put_unaligned_le32(ACCEL_PCI_ID, a->config);
 	a->config[PCI_CLASS_DEVICE + 1] = 0x12;
@@ -159,7 +165,7 @@ static int open_device(struct vfio_device *vfio)
 static void close_device(struct vfio_device *vfio)
 {
 	cancel_delayed_work_sync(&of(vfio)->tick);
-	reset(of(vfio));
+	lock_and_reset(of(vfio));
 }
 
 const struct vfio_device_ops device_operations = {

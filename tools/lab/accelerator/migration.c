@@ -199,7 +199,7 @@ static bool load_record(struct accel *a)
 		return h->index == a->final_done++;
 	case SEAL:
 		// Its index is when the source's device stopped.
-		a->loaded_in_pause = (s32)(a->loaded_at - a->clock_lead - h->index) > 0;
+		a->load_ended_ms = (s32)(a->loaded_at - a->clock_lead - h->index) * (s32)jiffies_to_msecs(1);
 		a->registers = h->registers;
 		a->sealed = h->version == digest(a) && a->final_done == a->set.final_blocks &&
 			    a->loaded_generation == h->registers.generation;
@@ -292,6 +292,11 @@ static struct file *step(struct accel *a, enum vfio_device_mig_state next)
 	}
 	if (next == VFIO_DEVICE_STATE_PRE_COPY_P2P && xchg(&a->set.break_on_stop, 0)) {
 		a->state = VFIO_DEVICE_STATE_ERROR;
+		return ERR_PTR(-EIO);
+	}
+	if (a->state == VFIO_DEVICE_STATE_STOP && next == VFIO_DEVICE_STATE_RUNNING_P2P &&
+	    xchg(&a->set.reset_on_start, 0)) {
+		reset(a);
 		return ERR_PTR(-EIO);
 	}
 	if (runs(a))

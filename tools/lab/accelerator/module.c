@@ -39,6 +39,7 @@ SETTING(regrow_on_own_p2p, 1);
 SETTING(regrow_after_read_ms, U32_MAX);
 SETTING(regrow_on_urgent_query, 1);
 SETTING(break_on_stop, 1);
+SETTING(reset_on_start, 1);
 SETTING(fail_queries, U32_MAX);
 SETTING(refuse_stops, U32_MAX);
 
@@ -61,9 +62,9 @@ static ssize_t status_show(struct device *d, struct device_attribute *at, char *
 
 	return sysfs_emit(text,
 			  "{\"state\": %u, \"generation\": %u, \"loaded\": %u, \"loads\": %u, \"loaded_in_pause\": %u, "
-			  "\"ticks\": %u, \"digest\": %u, \"seed\": %u}\n",
-			  a->state, a->registers.generation, a->loaded_generation, a->loads, a->loaded_in_pause,
-			  a->registers.ticks, digest(a), a->registers.seed);
+			  "\"load_ended_ms\": %d, \"ticks\": %u, \"digest\": %u, \"seed\": %u}\n",
+			  a->state, a->registers.generation, a->loaded_generation, a->loads, a->load_ended_ms > 0,
+			  a->load_ended_ms, a->registers.ticks, digest(a), a->registers.seed);
 }
 static DEVICE_ATTR_RO(status);
 
@@ -72,7 +73,7 @@ static struct attribute *attributes[] = {
 	&dev_attr_load_ms.attr, &dev_attr_transition_ms.attr, &dev_attr_tick_ms.attr, &dev_attr_regrow_every_ms.attr,
 	&dev_attr_regrow_on_peer_p2p.attr, &dev_attr_regrow_on_own_p2p.attr, &dev_attr_fail_queries.attr,
 	&dev_attr_refuse_stops.attr, &dev_attr_regrow_after_read_ms.attr, &dev_attr_regrow_on_urgent_query.attr,
-	&dev_attr_break_on_stop.attr, &dev_attr_regrow.attr, &dev_attr_status.attr, NULL
+	&dev_attr_break_on_stop.attr, &dev_attr_reset_on_start.attr, &dev_attr_regrow.attr, &dev_attr_status.attr, NULL
 };
 static const struct attribute_group group = { .name = "accel", .attrs = attributes };
 static const struct attribute_group *groups[] = { &group, NULL };

@@ -51,7 +51,10 @@ void Function::set_state(State state) {
   try {
     driver_->set_state(state);
   } catch (const std::system_error&) {
+    const bool ran = runs();
     state_ = driver_->state();
+    // A failed change ends short of its goal, or in ERROR. So only a reset can have started the device.
+    if (!ran && state_ == State::kRunning) throw StateLost("was reset while it was stopped");
     throw;
   }
   state_ = state;
