@@ -108,10 +108,16 @@ class Pages : public ::testing::Test {
     finish_scan();
     log.take_in_found();
   }
-  void scan(const std::vector<uint64_t>& pages) {
+  void qemu_discards(DiscardedRange range) {
+    memory->release(range.offset, range.length);
+    ByteQueue frames;
+    frames.add_frames(FrameKind::kDiscarded, std::as_bytes(std::span(&range, 1)));
+    leaving.add(frames.bytes());
+  }
+  void scan(const std::vector<uint64_t>& pages, const std::vector<uint64_t>& left_from_the_last = {}) {
     leaving.scan(passes++);
+    qemu_names(left_from_the_last);
     qemu_names(pages);
-    qemu_names({});
     finish_scan();
     log.begin_round();
   }
@@ -202,6 +208,23 @@ TEST_F(Pages, ThatAnEmulatorStoppedWatchingAsItNamedThemAreFoundByTheNextScanTha
   EXPECT_TRUE(digests_agree());
 }
 
+TEST_F(Pages, ThatAnEmulatorStoppedWatchingStaySuspectWhileItNamesOnlyDiscardsAndWhatItHadFoundBefore) {
+  scan_all();
+  write(3, 1);
+  write(2, 1);
+  scan({3});
+  scan({}, /*left_from_the_last=*/{2});
+  qemu_discards({8 * kPageSize, kPageSize});
+  scan({});
+  EXPECT_THAT(send_round(), ElementsAre(2, 3));
+  write(3, 2);
+  leaving.begin_stop_copy();
+  finish_scan();
+  log.begin_round();
+  EXPECT_THAT(send_round(), ElementsAre(3));
+  EXPECT_TRUE(digests_agree());
+}
+
 TEST_F(Pages, ThatAnEmulatorStoppedWatchingInTheLastScanAreFoundOnceTheGuestHasStopped) {
   scan_all();
   write(3, 1);
@@ -220,11 +243,7 @@ TEST_F(Pages, ThatQemuDiscardsAreSentAgainAsZeros) {
   write(3, 1);
   scan_all();
   send_round();
-  memory->release(0, 8 * kPageSize);
-  const std::array discarded{DiscardedRange{0, 8 * kPageSize}};
-  ByteQueue frames;
-  frames.add_frames(FrameKind::kDiscarded, std::as_bytes(std::span(discarded)));
-  leaving.add(frames.bytes());
+  qemu_discards({0, 8 * kPageSize});
   scan({});
   EXPECT_THAT(send_round(), ElementsAre(3));
   EXPECT_TRUE(digests_agree());

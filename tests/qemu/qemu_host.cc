@@ -70,6 +70,12 @@ void QemuHost::write_behind_qemus_back(Bytes address) const {
   std::fstream(memory_file()).seekp(static_cast<std::streamoff>(address.count())) << "missed";
 }
 
+void QemuHost::have_guest_write_one_page() {
+  await_a_pass();
+  write_behind_qemus_back(24_MiB);
+  world_.run_until([this] { return console().ends_with('1'); });
+}
+
 std::filesystem::path QemuHost::memory_file() const {
   for (const auto& descriptor : std::filesystem::directory_iterator(in_proc("fd"))) {
     std::error_code closed;

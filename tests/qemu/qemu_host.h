@@ -21,6 +21,8 @@ class QemuHost : public sim::testing::TestHost {
   Bytes allocated_memory() const;
   // Changes a page in a way that QEMU cannot track.
   void write_behind_qemus_back(Bytes address) const;
+  // Returns once the guest writes to one page, over and over, and to no other.
+  void have_guest_write_one_page();
 
  private:
   std::filesystem::path memory_file() const;

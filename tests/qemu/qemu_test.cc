@@ -1,4 +1,5 @@
 // baton-qemu keeps the contract of every VM process, and copes with what only QEMU can do wrong.
+#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 
 #include <bit>
@@ -256,6 +257,26 @@ TEST_F(RealGuest, AThrottledGuestsVcpuIsHeldAndLetGo) {
   EXPECT_TRUE(source.matches_reference(spec));
 }
 
+// Expected to fail: in QEMU's own stream nothing hashes a page again (journal/bugs/emulator-loses-track-of-a-page.md).
+TEST_F(RealGuest, AWriteThatTheEmulatorMissedReachesAHostOfTheLastRelease) {
+  spec.mutable_qemu()->set_compare_memory(true);
+  source.start(spec);
+  source.have_guest_write_one_page();
+  Mover mover = retry(1);
+  do {
+    mover.copy_devices();
+  } while (mover.status(0).dirty_bytes() > 0);
+  source.write_behind_qemus_back(8_MiB + 4_KiB);
+  mover.pause();
+  const vm::Stopped stopped = mover.stop_copy();
+  vm::QemuHandover handover;
+  ASSERT_TRUE(handover.ParseFromString(stopped.machine_state()));
+  handover.clear_memory();
+  vm::Stopped without_summary = stopped;
+  without_summary.set_machine_state(handover.SerializeAsString());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mover.finish(without_summary).digest(), stopped.seal().digest()), "digest");
+}
+
 // The guest has moved once, and is on its way back.
 class MissedWrite : public RealGuest {
  protected:
@@ -371,6 +392,25 @@ TEST_F(ByPages, AWriteThatQemuMissedIsFoundByTheFullComparison) {
   mover.send_rest(mover.stop_copy());
   EXPECT_THAT(destination.await(Event::kFailed).failed(),
               HasSubstr("differs from the source's in the page at 0x1400000"));
+}
+
+// No later reading of the log would find anything, and so none would make the vCPU watch that page again.
+TEST_F(ByPages, TheEmulatorWatchesAPageThatWasBeingWrittenAsItFirstReadItsLog) {
+  spec.mutable_qemu()->set_compare_memory(true);
+  source.start(spec);
+  source.have_guest_write_one_page();
+  Mover undone = retry(1);
+  undone.pause();
+  undone.stop_copy();
+  source.send(1, "resume {}");
+  source.await(Event::kResumed);
+  destination.crash();
+
+  Mover mover = retry(2);
+  send_round(mover, source, 2);
+  mover.pause();
+  const vm::Stopped stopped = mover.stop_copy();
+  EXPECT_EQ(mover.finish(stopped).digest(), stopped.seal().digest());
 }
 
 // The guest leaves this page alone. It has been hashed, and is written before it is sent.

@@ -28,7 +28,6 @@ LeavingPages::LeavingPages(std::shared_ptr<const hypervisor::MemoryFile> memory,
   if (emulated) suspects_.emplace(layout_.sharing().pages());
 }
 
-// To suspect all that the first scan names would have the whole memory hashed twice.
 void LeavingPages::on_named(Run run) {
   hypervisor::for_each_word(run, [this](size_t index, uint64_t pages) { std::atomic_ref(named_[index]) |= pages; });
   hash(run);
@@ -58,10 +57,12 @@ void LeavingPages::on_sync(uint64_t passes) {
     if (splitter_.pages_named() < layout_.sharing().pages()) throw GarbledFrame("the first pass has left pages out");
     return scan_.reset();
   }
+  const uint64_t named_before = scan_->named_by_first_sync.value_or(splitter_.pages_named());
+  scan_->named_by_first_sync = named_before;
   if (passes > scan_->passes_before) {
     if (++scan_->syncs < 2) return;
     scan_.reset();
-    if (suspects_) suspects_->on_scanned([this](Run run) { hash(run); });
+    if (suspects_ && splitter_.pages_named() > named_before) suspects_->on_scanned([this](Run run) { hash(run); });
   } else if (++scan_->idle_syncs >= kSyncsBeforeAPass) {
     permit_at_ = Time::clock::now() + kWaitForAPass;
   }

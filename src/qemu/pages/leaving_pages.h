@@ -58,6 +58,8 @@ class LeavingPages {
     // Syncs since QEMU read its logs. It goes on from where it was, so the second ends a whole turn of its bitmap.
     int syncs = 0;
     int idle_syncs = 0;
+    // Until then QEMU may be naming what an earlier scan's reading found.
+    std::optional<uint64_t> named_by_first_sync{};
   };
 
   void on_sync(uint64_t passes);

@@ -2,7 +2,10 @@
 //
 // A vCPU finds that a page is dirty, and then stops watching it. If QEMU reads and clears its log between the two, the
 // page is named, but later writes to it go unseen until the log is next read and has anything in it. So each page that
-// a scan has named is hashed once more after the next, or once the guest has stopped.
+// a scan has named is hashed once more after such a reading, or once the guest has stopped.
+//
+// The first reading of an attempt loses none: the vCPUs forget all pages after it, and before any is named
+// (journal/bugs/emulator-loses-track-of-a-page.md).
 #pragma once
 
 #include "hypervisor/ipc/shared_bitmap.h"
@@ -15,13 +18,10 @@ class SuspectPages {
   // Throws std::system_error.
   explicit SuspectPages(uint64_t pages) : older_(pages), newer_(pages) {}
 
-  void on_named(hypervisor::Run run) {
-    newer_.bits.set(run);
-    has_newer_ = true;
-  }
-  // Both call check(run) for the pages whose writes can no longer go unseen.
+  void on_named(hypervisor::Run run) { newer_.bits.set(run); }
+  // Both call check(run) for the pages whose writes can no longer go unseen. The first is for the end of a scan in
+  // which QEMU has surely found something in its log.
   void on_scanned(const auto& check) {
-    if (!std::exchange(has_newer_, false)) return;
     older_.drain(check);
     std::swap(older_, newer_);
   }
@@ -43,7 +43,6 @@ class SuspectPages {
 
   Set older_;
   Set newer_;
-  bool has_newer_ = false;
 };
 
 }  // namespace baton::qemu
