@@ -384,7 +384,7 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
   if (fits && readiness_->open()) {
     stage_ = Stage::kStopping;
     stopped_.reset();
-    last_round_by_ = situation.now + situation.time_to_send(flow_.memory_left);
+    last_round_by_ = situation.now + situation.time_to_send(flow_.memory_left) + flow_.round_trip;
     // The watchdog may yet return the attempt to precopy. But chunks may now be repeated on other channels, and then a
     // count for each channel no longer says which have landed.
     resumable_ = false;
@@ -407,8 +407,8 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
   return kNever;
 }
 
-// Most of what is dirty is hot, and would be sent twice if it went before the last writes are known. The link idles
-// for that no longer than it would take to send.
+// Most of what is dirty is hot, and would be sent twice if it went before the last writes are known: again only once
+// it had landed. The link idles for no longer than that would cost.
 Time Source::begin_last_round(Time now) {
   if (awaits_last_writes_ && now < last_round_by_) return last_round_by_;
   ++demand_.round;
