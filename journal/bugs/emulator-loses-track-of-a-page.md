@@ -12,5 +12,23 @@ So the race is real. That it caused the first failure is likely, and not proven.
 
 **Test.** `Pages.ThatAnEmulatorStoppedWatching…`.
 
-**Left open.** The first scan names every page, and is not repeated, since that would hash all memory twice. Its page is lost only if the guest never writes to it again in that attempt. A guest that goes in QEMU's own stream has the race as under plain QEMU.
-KVM tracks writes in another way.
+**The first reading of the log has no such gap**, though it was long listed as one. This was read in QEMU 10.0.2:
+
+- Starting the log queues a flush of each vCPU's TLB, which the vCPU can carry out only with the big lock.
+- The migration's thread holds that lock until it has cleared the log, and then waits for each vCPU's queue. So every vCPU forgets all pages after the clearing, and before any page is named.
+- A second reading comes only when less than 64 KiB is left to name. The guest's memory is the first block, so what that finds is named in the second scan, and is suspect.
+- QEMU puts off stopping the log while the guest is stopped, and would then skip the flush. But an attempt begins only once the guest runs again, and fails at once for a guest that waits for room on its disk.
+
+So hashing all memory twice would gain nothing. `ByPages.TheEmulatorWatchesAPageThatWasBeingWritten…` holds QEMU to this, after an attempt that ended in its pause. Its guest writes to one page only, so no later reading would put a lost page right.
+
+**A gap that this reading found.** QEMU watches pages again only after a reading that finds something new, and Baton took any scan that named a page for such a one. But a scan also names discards, and pages that the scan before had found and not reached.
+All of the latter come before its first sync, so now only pages named after that count. `Pages.ThatAnEmulatorStoppedWatchingStaySuspect…` fails without this. It was never seen in a real move.
+
+**Left open.** A guest that moves to or from 0.3.0 goes in QEMU's own stream, and has the race as under plain QEMU. A source of 0.3.0 cannot be changed. Towards 0.3.0, two ways were looked at, and neither was built:
+
+| Way | Why not |
+| --- | --- |
+| Have the vCPUs flush their TLBs after each reading | QEMU reads a page for the stream straight after its log, with no point between at which Baton could hold it. A later flush does not bring back the writes before it |
+| Hash what was sent, and add the pages that have changed | It needs a parser and a writer of QEMU's stream, for emulated guests that go back to an old release |
+
+`--compare-memory` catches the loss there, and the attempt is repeated. `RealGuest.AWriteThatTheEmulatorMissed…` is expected to fail; it makes the unseen write itself. KVM tracks writes in another way.
