@@ -13,10 +13,12 @@ import traceback
 from workload import REPOSITORY
 
 from . import faults, operators, verdict
+from .cell import Cell
 from .doctor import doctor
 from .mixes import MIXES
 from .run import Run
 from .show import show
+from .zone import Zone
 
 
 def main() -> int:
@@ -34,6 +36,7 @@ def main() -> int:
     parser.add_argument("--promises", action="store_true", help="only list the promises that have a rule")
     parser.add_argument("--show", nargs="+", help="FROM TO NAME...: only print what the record in --out has of those")
     parser.add_argument("--doctor", nargs="+", metavar="DIR", help="only show that each rule fails on a false record")
+    parser.add_argument("--cell", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.doctor:
         return doctor(options.doctor)
@@ -46,8 +49,11 @@ def main() -> int:
         return 0
     if not options.recheck:
         assert os.getpid() < 100 and len(open("/proc/net/dev").readlines()) < 12, "run it through scripts/record"
+        mix = MIXES[options.mix]
+        if options.cell:
+            return 0 if Cell(options, mix).record() else 2
         print(f"Seed {options.seed}, mix {options.mix}, recording to {options.out}", flush=True)
-        if not Run(options, MIXES[options.mix]).record():
+        if not (Zone(options, mix) if mix.cells else Run(options, mix)).record():
             return 2
     return verdict.report(options.out)
 

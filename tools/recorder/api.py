@@ -47,6 +47,13 @@ def plain(message: Any) -> Item:
     return result
 
 
+def dial(address: str, who: str) -> Any:
+    files = [Path(f"{TOP}/pki/{who}/{name}").read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
+    options = {"ssl_target_name_override": "baton-controller", "enable_http_proxy": 0, "use_local_subchannel_pool": 1}
+    arguments = [(f"grpc.{key}", value) for key, value in options.items()]
+    return grpc.secure_channel(address, grpc.ssl_channel_credentials(*files), arguments)
+
+
 class Api:
     def __init__(self, site: Site) -> None:
         self.site, self.keys = site, itertools.count()
@@ -55,12 +62,7 @@ class Api:
 
     def stub(self, controller: str, who: str, method: str) -> Any:
         if not (channel := self.channels.get((controller, who))):
-            files = [Path(f"{TOP}/pki/{who}/{name}").read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
-            options = {"ssl_target_name_override": "baton-controller", "enable_http_proxy": 0}
-            options["use_local_subchannel_pool"] = 1
-            arguments = [(f"grpc.{key}", value) for key, value in options.items()]
-            channel = grpc.secure_channel(f"{IP[controller]}:7400", grpc.ssl_channel_credentials(*files), arguments)
-            self.channels[controller, who] = channel
+            channel = self.channels[controller, who] = dial(f"{IP[controller]}:7400", who)
         asks, answers = class_of(METHODS[method].input_type), class_of(METHODS[method].output_type)
         kind = channel.unary_stream if method.startswith("Watch") else channel.unary_unary
         send = kind(f"/baton.v1.Baton/{method}", asks.SerializeToString, answers.FromString)

@@ -17,13 +17,13 @@ from typing import Any
 
 from . import Item
 from .api import Api
-from .site import CONTROLLERS, HOSTS, IP, OUTLETS, RACK, STORAGE, STORE, STORES, TOP, Site, sh
+from .site import CONTROLLERS, HOSTS, IP, OUTLETS, RACK, STORAGE, STORE, STORES, TOP, ZONE_IP, Site, sh
 
 WEIGHTS = dict(kill=5, freeze=5, power_off=4, cut=5, kill_vm=3, freeze_vm=1.5, storage=4, blackout=0.7, rack=0.7)
 WEIGHTS.update(cut_controller=2, short_queue=0.7, dark_outlet=0.4, retire=0.3, silence=2.5)
-WEIGHTS.update(break_link=12, at_phase=16)
+WEIGHTS.update(break_link=12, at_phase=16, outage=0, isolate=0)
 ANYWHERE = ("kill", "freeze", "power_off", "cut")
-SHARED = ("break_link", "at_phase", "cut", "cut_controller", "storage", "short_queue", "dark_outlet")
+SHARED = ("break_link", "at_phase", "cut", "cut_controller", "storage", "short_queue", "dark_outlet", "isolate")
 
 
 class Faults:
@@ -67,6 +67,8 @@ class Faults:
                 "storage": rng.choice([nodes, nodes, HOSTS]),
                 "rack": [host for host in HOSTS if RACK[host] == RACK.get(nodes[0])],
                 "blackout": rng.choice([CONTROLLERS, STORES, STORES + nodes, list(IP)]),
+                "outage": rng.choice([CONTROLLERS + STORES, CONTROLLERS + STORES, list(IP)]),
+                "isolate": CONTROLLERS,
             }.get(kind, nodes)
             with self.holding([] if "cut" in kind else [kind] if kind in SHARED else nodes) as held:
                 if held and kind in ("break_link", "at_phase"):  # These choose their own hosts.
@@ -241,11 +243,21 @@ class Faults:
                     undo.callback(self.site.mount, host, self.site.mounts[host])
             time.sleep(seconds)
 
-    def blackout(self, rng: Random, seconds: float, *nodes: str) -> None:
+    def blackout(self, rng: Random, seconds: float, *nodes: str, longest: float = 3) -> None:
         self.site.signal([pid for node in nodes for pid in self.site.pids(node)], SIGSTOP)
         self.site.power_off(*nodes)
-        time.sleep(min(seconds, 3))
+        time.sleep(min(seconds, longest))
         self.site.start(*rng.sample(nodes, len(nodes)))
+
+    def outage(self, rng: Random, seconds: float, *nodes: str) -> None:
+        """For long enough that a zone calls the cell silent."""
+        self.blackout(rng, seconds + 5, *nodes, longest=15)
+
+    def isolate(self, rng: Random, seconds: float, *controllers: str) -> None:
+        """The cell works on, but its answers do not reach the zone's commands."""
+        sh(f"ip route add blackhole {ZONE_IP}")
+        time.sleep(seconds + 2)
+        sh(f"ip route del blackhole {ZONE_IP}")
 
     def listed(self, rng: Random, *hosts: str) -> list[Item]:
         answer = self.api.read(rng, "ListHosts", selector={"hosts": list(hosts)})

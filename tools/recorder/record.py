@@ -96,7 +96,8 @@ class Record:
             self.copies.append({**copy, "stats": stats[pid], "id": max([s["id"] for s in stats[pid]], default=0)})
         self.named, self.on = grouped(self.copies, "vm"), grouped(self.copies, "host")
 
-    def possible(self, writes: list[Item], t0: float, t1: float) -> list[Item]:
+    @staticmethod
+    def possible(writes: list[Item], t0: float, t1: float) -> list[Item]:
         """The writes whose value a register may have held at some moment between t0 and t1."""
         done = max([w["t0"] for w in writes if w["sure"] and w["t1"] < t0], default=-EVER)
         return [w for w in writes if w["t0"] <= t1 and w["t1"] >= done]
@@ -136,3 +137,15 @@ class Record:
             times["begun"] = min([view["t1"] for view in views if view["state"] != "QUEUED"], default=EVER)
             times["ended"] = min([view["t1"] for view in views if view["state"] in OVER], default=EVER)
             yield {**each, **times}
+
+
+class ZoneRecord:
+    """Each line that names a cell belongs to that cell's record. All share one clock."""
+
+    def __init__(self, events: list[Item]) -> None:
+        lines = grouped(events, "cell")
+        self.of = grouped(sorted(lines.pop(None), key=itemgetter("t0")), "ev")
+        self.cells = {cell: Record(own) for cell, own in sorted(lines.items())}
+
+    def commands(self, *beginnings: str) -> list[Item]:
+        return [each for each in self.of["zone_command"] if each["line"].startswith(beginnings)]

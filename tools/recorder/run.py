@@ -34,8 +34,7 @@ class Run:
         self.set_up_fencing()
         self.start_clients()
         self.create_vms()
-        storms = max(1, round(self.options.seconds / self.options.storm))
-        calm = all(self.storm(i, self.options.seconds / storms, i == storms - 1) for i in range(storms))
+        calm = self.storms()
         time.sleep(2)
         self.site.note("last_look")
         for kind in ("vms", "hosts", "migrations", "drains", "rollouts", "audit", "events"):
@@ -95,20 +94,17 @@ class Run:
     def workers(self) -> list[Any]:
         return [lambda rng, i=i: self.people.worker(rng, f"worker-{i}") for i in range(3)]
 
-    @contextlib.contextmanager
-    def acting(self, purpose: str, actors: list[Any], seconds: float) -> Iterator[None]:
-        self.site.storm_ends = now() + seconds
-        threads = [self.site.spawn(actor, self.site.random(f"{purpose} {i}")) for i, actor in enumerate(actors)]
-        yield
-        for thread in threads:
-            thread.join()
+    def storms(self) -> bool:
+        """Returns whether all has settled."""
+        storms = max(1, round(self.options.seconds / self.options.storm))
+        return all(self.storm(i, self.options.seconds / storms, i == storms - 1) for i in range(storms))
 
     def storm(self, number: int, seconds: float, is_last: bool) -> bool:
         actors: list[Any] = [self.faults.strike] * self.options.faults + [self.people.work] * self.options.operators
         if "rollouts" not in self.options.without:
             actors += [self.people.run_rollouts, *self.workers(), self.people.steer_rollouts]
         actors += [self.counter.write]
-        with self.acting(f"actor {number}", actors, seconds):
+        with self.site.acting(f"actor {number}", actors, seconds):
             if is_last and self.site.mix.ending == "restore" and "restore" not in self.options.without:
                 time.sleep(max(0, seconds - 6))
                 self.back_up(0)
@@ -119,7 +115,7 @@ class Run:
         return calm
 
     def finish_rollout(self, number: int) -> None:
-        with self.acting(f"finish {number}", self.workers(), ROLLOUT_ENDS_WITHIN):
+        with self.site.acting(f"finish {number}", self.workers(), ROLLOUT_ENDS_WITHIN):
             time.sleep(2)
             while (left := unfinished(self.api.look("rollouts"))) and self.site.stormy():
                 self.people.push_rollout(self.rng)
@@ -200,7 +196,7 @@ class Run:
         self.people.without += self.options.without
         self.faults.without += self.options.without
         self.people.held.clear()
-        with self.acting(f"late {number}", [self.faults.strike] * 3 + [self.people.work] * 5, 300):
+        with self.site.acting(f"late {number}", [self.faults.strike] * 3 + [self.people.work] * 5, 300):
             time.sleep(5)
             yield
             self.site.storm_ends = now() + 6

@@ -11,7 +11,7 @@ import threading
 import time
 import traceback
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from random import Random
 from time import monotonic as now
@@ -26,7 +26,9 @@ HOSTS = [f"host-{i}" for i in range(7)]
 RACK = {host: f"rack-{i % 4}" for i, host in enumerate(HOSTS)}
 CONTROLLERS = [f"controller-{i}" for i in range(3)]
 STORES = [f"store-{i}" for i in range(3)]
-IP = {node: f"10.7.{i}.2" for i, node in enumerate(STORES + CONTROLLERS + HOSTS)}
+# A zone's cells are sites with the same names, each in a network of its own.
+NETWORK, ZONE_IP = os.environ.get("RECORDER_NETWORK", "10.7"), "10.6.0.1"
+IP = {node: f"{NETWORK}.{i}.2" for i, node in enumerate(STORES + CONTROLLERS + HOSTS)}
 SUSPECTS = [f"suspect-{i}" for i in range(2)]  # Viewers that are revoked and let in again.
 THIEVES = [f"thief-{i}" for i in range(4)]  # Viewers that are revoked for good, each just after a backup.
 VM_SLOTS, FLEET_LIMIT = 5, 5
@@ -58,11 +60,58 @@ def sh(script: str) -> None:
     subprocess.run(["sh", "-ec", script], check=True, stdout=subprocess.DEVNULL, timeout=60)
 
 
-class Site:
-    def __init__(self, out: str, seed: int, mix: Mix) -> None:
+class Recording:
+    """The record that is being written, and the threads that write it."""
+
+    def __init__(self, out: str, seed: int) -> None:
         os.makedirs(out, exist_ok=True)
         self.out, self.seed, self.file = out, seed, open(f"{out}/record.jsonl", "w")
         self.lock, self.open, self.broken, self.storm_ends = threading.Lock(), True, False, 0.0
+
+    def random(self, purpose: str) -> Random:
+        return Random(f"{self.seed} {purpose}")
+
+    def stormy(self) -> bool:
+        return now() < self.storm_ends
+
+    def note(self, ev: str, **fields: Any) -> None:
+        """Something happened between t0 and t1, on the monotonic clock."""
+        line = json.dumps({"ev": ev, "t0": now(), "t1": now(), **fields}) + "\n"
+        with self.lock:
+            if self.open:
+                self.file.write(line)
+
+    def spawn(self, function: Callable[..., object], *arguments: Any) -> threading.Thread:
+        def run() -> None:
+            try:
+                function(*arguments)
+            except Exception:
+                if self.open:
+                    traceback.print_exc()
+                    self.broken = True
+
+        thread = threading.Thread(target=run, daemon=True)
+        thread.start()
+        return thread
+
+    @contextlib.contextmanager
+    def acting(self, purpose: str, actors: list[Any], seconds: float) -> Iterator[None]:
+        self.storm_ends = now() + seconds
+        threads = [self.spawn(actor, self.random(f"{purpose} {i}")) for i, actor in enumerate(actors)]
+        yield
+        for thread in threads:
+            thread.join()
+
+    def close(self) -> None:
+        self.note("end", wall=time.time() - now(), load=os.getloadavg()[0])
+        with self.lock:
+            self.open = False
+            self.file.close()
+
+
+class Site(Recording):
+    def __init__(self, out: str, seed: int, mix: Mix) -> None:
+        super().__init__(out, seed)
         self.dice = self.random("agents")
         self.mix, self.off = mix, set(IP)
         self.names = {node: node for node in IP}  # What Baton calls each machine.
@@ -91,6 +140,7 @@ class Site:
             )
         for role, name in [("store-client", "all"), ("viewer", "eve"), ("operator", "ann"), ("operator", "bob")]:
             sh(f"baton certs --dir {TOP}/pki --role {role} {name}")
+        sh(f"baton certs --dir {TOP}/pki --role operator zone")
         sh(f"baton certs --dir {TOP}/pki --role viewer {' '.join(SUSPECTS + THIEVES)}")
         sh(f"baton storage create {STORAGE} --cluster-id site")
         sh(
@@ -134,41 +184,12 @@ class Site:
         flags += f" --name {name} --certs {TOP}/pki/{role}-{name}"
         return ["nsenter", f"--net=/run/netns/{node}", program, *flags.split()]
 
-    def random(self, purpose: str) -> Random:
-        return Random(f"{self.seed} {purpose}")
-
-    def stormy(self) -> bool:
-        return now() < self.storm_ends
-
-    def note(self, ev: str, **fields: Any) -> None:
-        """Something happened between t0 and t1, on the monotonic clock."""
-        line = json.dumps({"ev": ev, "t0": now(), "t1": now(), **fields}) + "\n"
-        with self.lock:
-            if self.open:
-                self.file.write(line)
-
     def close(self) -> None:
         for node, program in list(self.programs.items()):
             if program.poll() is not None:
                 self.note("exit", node=node, status=program.returncode)
         history.write(f"{self.out}/history.jsonl", history.read(f"{TOP}/history.jsonl"))
-        self.note("end", wall=time.time() - now(), load=os.getloadavg()[0])
-        with self.lock:
-            self.open = False
-            self.file.close()
-
-    def spawn(self, function: Callable[..., object], *arguments: Any) -> threading.Thread:
-        def run() -> None:
-            try:
-                function(*arguments)
-            except Exception:
-                if self.open:
-                    traceback.print_exc()
-                    self.broken = True
-
-        thread = threading.Thread(target=run, daemon=True)
-        thread.start()
-        return thread
+        super().close()
 
     def start(self, *nodes: str) -> None:
         """Turns each on if it is off, and starts its program unless that runs."""

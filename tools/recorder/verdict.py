@@ -8,11 +8,11 @@ import pkgutil
 from pathlib import Path
 
 from . import Item, rules
-from .record import Record, meets
-from .rules.common import RULES
+from .record import Record, ZoneRecord, meets
+from .rules.common import RULES, rules_for
 from .site import by_machine
 
-PROMISES = range(1, 240)
+PROMISES = range(1, 253)
 
 for module in pkgutil.iter_modules(rules.__path__):
     importlib.import_module(f"{rules.__name__}.{module.name}")
@@ -21,6 +21,8 @@ for module in pkgutil.iter_modules(rules.__path__):
 def load(out: str) -> list[Item]:
     with open(f"{out}/record.jsonl") as file:
         events = [json.loads(line) for line in file]
+    if cells := events[0].get("cells"):
+        return events + [{**e, "cell": cell} for cell in cells for e in load(f"{out}/{cell}")]
     for line in by_machine(Path(f"{out}/history.jsonl").read_text()).splitlines():
         e = json.loads(line)
         events.append({**e, "ev": "history", "what": e["ev"], "t0": e["t"], "t1": e["t"]})
@@ -30,10 +32,18 @@ def load(out: str) -> list[Item]:
     return events
 
 
-def judge(r: Record, name: str) -> Item:
+def records(events: list[Item]) -> dict[str, Record | ZoneRecord]:
+    """By the words that begin each one's findings."""
+    if not events[0].get("cells"):
+        return {"": Record(events)}
+    zone = ZoneRecord(events)
+    return {"": zone, **{f"{name}: ": cell for name, cell in zone.cells.items()}}
+
+
+def judge(parts: dict[str, Record | ZoneRecord], name: str) -> Item:
     function, promises = RULES[name]
-    cases = list(function(r))
-    broken = list(dict.fromkeys(str(what) for held, what in cases if not held))
+    cases = [(where, *case) for where, r in parts.items() if name in rules_for(r) for case in function(r)]
+    broken = list(dict.fromkeys(f"{where}{what}" for where, held, what in cases if not held))
     return {"promises": promises, "cases": len(cases), "broken": broken}
 
 
@@ -54,20 +64,36 @@ def during_rollouts(r: Record) -> dict[str, int]:
     }
 
 
+def across_cells(zone: ZoneRecord) -> dict[str, int]:
+    """The same, for what only a zone has."""
+    faults = [fault["kind"] for cell in zone.cells.values() for fault in cell.of["fault"]]
+    halted = [
+        [v for vs in cell.views["rollouts"].values() for v in vs if "halt_reason" in v] for cell in zone.cells.values()
+    ]
+    return {
+        "silent cells": faults.count("outage") + faults.count("isolate"),
+        "commands killed or frozen": sum(bool(each["struck"]) for each in zone.commands("rollout")),
+        "answers that lacked a cell": sum(bool(each["missing"]) for each in zone.of["zone_list"]),
+        "cells halted by another": sum(map(bool, halted)),
+    }
+
+
 def report(out: str) -> int:
-    r = Record(load(out))
-    verdict = {name: judge(r, name) for name in RULES}
+    parts = records(load(out))
+    verdict = {name: judge(parts, name) for name in RULES if any(name in rules_for(r) for r in parts.values())}
     Path(f"{out}/verdict.json").write_text(json.dumps(verdict, indent=1))
     for name, result in verdict.items():
         for what in result["broken"][:4]:
             print(f"BROKEN {name} {list(result['promises'])[:2]} ({len(result['broken'])}): {what[:600]}")
-    reached = during_rollouts(r)
+    reached: collections.Counter[str] = collections.Counter()
+    for r in parts.values():
+        reached.update(during_rollouts(r) if isinstance(r, Record) else across_cells(r))
     print("In rollouts:", ", ".join(f"{count} {what}" for what, count in reached.items()))
     idle = [name for name, result in verdict.items() if not result["cases"]]
     print(f"{sum(result['cases'] for result in verdict.values())} cases; rules with none: {', '.join(idle) or '-'}")
     if any(result["broken"] for result in verdict.values()):
         return 1
-    return 2 if r.of["begin"][0].get("one_rollout") and not all(reached.values()) else 0
+    return 2 if parts[""].of["begin"][0].get("one_rollout") and not all(reached.values()) else 0
 
 
 def ranges(numbers: set[int]) -> str:

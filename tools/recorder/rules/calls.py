@@ -27,7 +27,8 @@ def a_key_has_one_outcome(r: Record) -> Cases:
 def the_audit_trail_is_whole(r: Record) -> Cases:
     entries = grouped(r.final["entries"], lambda entry: (entry["call"], entry.get("caller")))
     asked = grouped(sum(r.changes.values(), []), lambda c: (c["method"], c["who"].replace("-", ":")))
-    for key in (set(entries) | set(asked)) - {key for key in entries if key[0] == "CreateCluster"}:
+    unrecorded = {key for key in entries if key[0] == "CreateCluster" or key[1] == "operator:zone"}
+    for key in (set(entries) | set(asked)) - unrecorded:
         sure = [c for c in asked[key] if c["sure"] and (key[0] != "TakeRolloutHost" or c["reply"].get("host"))]
         yield len(sure) <= len(entries[key]) <= len(
             asked[key]

@@ -51,7 +51,8 @@ def migrations_drains_and_rollouts_have_their_events(r: Record) -> Cases:
     hosts = {(event["name"], event["host"]) for event in r.events["ROLLOUT_HOST_FAILED"]}
     reports = [c for c in r.changes["ReportRolloutHost"] if c["request"]["state"] == "FAILED"]
     pair = lambda change: (change["request"]["rollout"], change["request"]["host"])  # noqa: E731
-    yield {pair(c) for c in reports if c["sure"]} <= hosts <= set(map(pair, reports)), f"failed hosts' events: {hosts}"
+    failed = set(map(pair, reports)) | {(e["rollout"], e["host"]) for e in r.of["lease"] if e.get("status") == 1}
+    yield {pair(c) for c in reports if c["sure"]} <= hosts <= failed, f"failed hosts' events: {hosts}"
 
 
 @rule(90, 220)

@@ -32,7 +32,7 @@ def shown(read: Item) -> str:
     return f"{read['method']} {read['metadata']} showed {read['count']} at {read['t0']:.3f} by {read['controller']}"
 
 
-@rule(46, 40)
+@rule(46, 40, 249)
 def recent_reads_keep_their_bound(r: Record) -> Cases:
     made = writes(r)
     for read in [read for read in reads(r) if read["t1"] < r.restored]:
@@ -43,13 +43,13 @@ def recent_reads_keep_their_bound(r: Record) -> Cases:
         yield read["count"] in asked, f"{shown(read)}, which was refused or not yet written"
 
 
-@rule(46, 47)
+@rule(46, 47, 249)
 def a_read_has_all_that_its_token_stands_for(r: Record) -> Cases:
     """Across restores too. Only a loss of records may have a token refused."""
     done = [{**answer, "count": w["count"]} for w in writes(r) if w["sure"] for answer in w["answers"]]
     given = grouped(done + list(reads(r)), "token")
     yield not given[""], given[""] and f"{given[''][0]['method']} at {given[''][0]['t0']:.3f} gave no token"
-    stands_for = {token: max(call["count"] for call in calls) for token, calls in given.items() if calls}
+    stands_for = {token: max(call["count"] for call in calls) for token, calls in given.items() if token}
     for read in reads(r):
         if due := stands_for.get(read["metadata"].get("baton-after")):
             yield read["count"] >= due, f"{shown(read)}, though its token stands for {due}"

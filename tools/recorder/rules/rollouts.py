@@ -40,8 +40,9 @@ def a_rollout_keeps_its_limits(r: Record) -> Cases:
         updates = updates_of(r, name)
         for view in [view for view in views if "limits" in view]:
             later = [c["request"]["max_hosts"] for c in updates if c["t0"] < view["t1"]]
-            widest = max(first + later) if later else view["limits"]["max_hosts"]
-            yield out(view.get("counts", {})) <= widest, f"{name} had too many out at {view['t0']:.0f}"
+            if "zone" not in view:  # A cell's limit keeps changing, and zones.py judges their sum.
+                widest = max(first + later) if later else view["limits"]["max_hosts"]
+                yield out(view.get("counts", {})) <= widest, f"{name} had too many out at {view['t0']:.0f}"
             for rack in view.get("racks", []):
                 most = view["limits"].get("max_per_rack", EVER)
                 yield out(
