@@ -53,7 +53,7 @@ def main() -> int:
         if options.cell:
             return 0 if Cell(options, mix).record() else 2
         print(f"Seed {options.seed}, mix {options.mix}, recording to {options.out}", flush=True)
-        if not (Zone(options, mix) if mix.cells else Run(options, mix)).record():
+        if not (Zone(options, mix).record() if mix.cells else Run(options, mix).record()):
             return 2
     return verdict.report(options.out)
 

@@ -306,6 +306,13 @@ class Faults:
                     time.sleep(0.5)
                     self.site.start(host)
 
+    def upgrade_next(self) -> None:
+        """In the manual's order: the store, the controllers, the hosts."""
+        with self.locks[node := self.site.old[0]], self.noted("kill", [node]):
+            self.site.kill(node, SIGTERM)
+            self.site.old.remove(node)
+            self.site.start(node)
+
     def serve_outlets(self) -> None:
         """Cuts the power that Baton asks to. Somebody turns the host on again a while later."""
 

@@ -10,7 +10,7 @@ class Mix:
     requests: dict[str, float] = field(default_factory=dict)
     legacy_hosts: int = 2
     protocol_flips: float = 0  # The chance that an agent restarts with the other protocol.
-    old_hosts: int = 0  # These begin as 0.3.0, and are upgraded at some restart.
+    begins_old: bool = False  # Every node begins as 0.3.0, and is upgraded during the storms.
     fuse: bool = False  # Each host has its own bindfs mount, so slow storage holds up guests' open disks too.
     one_rollout: bool = False  # Rollouts cover every host and are never cancelled, and the last must finish.
     cells: int = 0  # A zone of this many sites, whose rollouts come from the command line.
@@ -27,7 +27,7 @@ MIXES = {
     "storage": Mix(faults={"storage": 20}, fuse=True),
     "links": Mix(faults={"break_link": 250}, requests=MOVES),
     "legacy": Mix(requests=MOVES, legacy_hosts=4, protocol_flips=0.3),
-    "upgrade": Mix(old_hosts=3),
+    "upgrade": Mix(begins_old=True),
     "drains": Mix(requests=dict(drain=12, lift=14, restart=10, stop=4)),
     "last-resorts": Mix(requests=dict(drain=10, lift=8, restart=0.5, stop=3, set_spec=12), last_resorts=True),
     "rollout": Mix(faults=DEATHS, requests=BESIDE_A_ROLLOUT, one_rollout=True),

@@ -247,7 +247,8 @@ class Operators:
         """Widens a rollout's window, and narrows it while hosts are being begun, or once they have been."""
         while self.site.stormy():
             for most, pause in [(rng.randint(2, 3), rng.choice([0, 0.05, 2])), (1, rng.uniform(2, 8))]:
-                for rollout in unfinished(self.api.look("rollouts")):
+                lacks_the_call = set(CONTROLLERS) & set(self.site.old)
+                for rollout in unfinished([] if lacks_the_call else self.api.look("rollouts")):
                     request = dict(name=rollout["name"], max_hosts=most)
                     change = self.api.prepare(rng, rng.choice(OPERATORS), "UpdateRollout", **request)
                     self.held.append(change) if rng.random() < 0.1 else self.send(rng, change)

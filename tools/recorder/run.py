@@ -14,7 +14,7 @@ from .faults import Faults
 from .mixes import Mix
 from .operators import Operators, unfinished
 from .recent import Counter
-from .site import CONTROLLERS, HOSTS, STORE, STORES, THIEVES, TOP, Site, sh
+from .site import CONTROLLERS, HOSTS, IP, STORE, STORES, THIEVES, TOP, Site, sh
 
 SETTLES_WITHIN, WITH_A_PENDING_CUT, ROLLOUT_ENDS_WITHIN = 60, 200, 240
 FENCING = {"wait_ms": 3000, "max_cuts": 2, "period_ms": 40000}
@@ -103,7 +103,7 @@ class Run:
         actors: list[Any] = [self.faults.strike] * self.options.faults + [self.people.work] * self.options.operators
         if "rollouts" not in self.options.without:
             actors += [self.people.run_rollouts, *self.workers(), self.people.steer_rollouts]
-        actors += [self.counter.write]
+        actors += [self.counter.write, lambda _: self.upgrade(is_last)]
         with self.site.acting(f"actor {number}", actors, seconds):
             if is_last and self.site.mix.ending == "restore" and "restore" not in self.options.without:
                 time.sleep(max(0, seconds - 6))
@@ -113,6 +113,11 @@ class Run:
         if calm := self.settle():
             probes.send_bad_requests(self.api, self.rng)
         return calm
+
+    def upgrade(self, to_the_end: bool) -> None:
+        while self.site.old and (self.site.stormy() or to_the_end):
+            time.sleep(self.options.seconds / (len(IP) + 3))
+            self.faults.upgrade_next()
 
     def finish_rollout(self, number: int) -> None:
         with self.site.acting(f"finish {number}", self.workers(), ROLLOUT_ENDS_WITHIN):

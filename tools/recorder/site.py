@@ -115,7 +115,7 @@ class Site(Recording):
         self.dice = self.random("agents")
         self.mix, self.off = mix, set(IP)
         self.names = {node: node for node in IP}  # What Baton calls each machine.
-        self.legacy, self.old = set(HOSTS[-mix.legacy_hosts :]), set(HOSTS[: 2 * mix.old_hosts : 2])
+        self.legacy, self.old = set(HOSTS[-mix.legacy_hosts :]), list(IP) * mix.begins_old
         self.programs: dict[str, subprocess.Popen[bytes]] = {}
         self.cuts: list[list[tuple[str, str]]] = []
         self.copies: dict[int, Item] = {}
@@ -202,11 +202,8 @@ class Site(Recording):
                     Path(f"{OUTLETS}/off/{node}").unlink(missing_ok=True)
                     self.off.discard(node)
                 if node not in self.programs:
-                    if node in HOSTS and self.storm_ends:
-                        if self.dice.random() < self.mix.protocol_flips:
-                            self.legacy ^= {node}
-                        if self.dice.random() < 0.25:
-                            self.old.discard(node)
+                    if node in HOSTS and self.storm_ends and self.dice.random() < self.mix.protocol_flips:
+                        self.legacy ^= {node}
                     self.note("agent", node=node, legacy=node in self.legacy, old=node in self.old)
                     with open(f"{self.out}/{node}.log", "a") as log:
                         self.programs[node] = subprocess.Popen(

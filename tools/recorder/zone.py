@@ -157,7 +157,7 @@ class Zone(Recording):
                 self.baton(f"rollout pause {name}")
                 time.sleep(2)
                 self.baton(f"rollout resume {name}")
-        self.note("rollout_ended", left=parts or "no answer")
+        self.note("rollout_ended", left={cell: p["counts"] for cell, p in parts.items()} or "no answer")
 
     def repair(self, parts: dict[str, Item]) -> None:
         for cell, part in parts.items():
