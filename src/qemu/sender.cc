@@ -148,13 +148,24 @@ std::vector<uint32_t> Sender::hung() const {
   return {stream_number(shared_)};
 }
 
+std::optional<Sender::Obstacle> Sender::lasting_obstacle() const {
+  // It could not be opened again, so a pause could be neither finished nor undone.
+  if (machine_.has_corrupt_disk()) {
+    return Obstacle{"QEMU has found one of the guest's disks to be corrupt",
+                    "stop the guest, and repair the image with qemu-img check", /*prevents_start=*/true};
+  }
+  if (std::string refusal = vfio_refusal(); !refusal.empty())
+    return Obstacle{std::move(refusal), "stop the guest, and move it then"};
+  if (!machine_.syncs().owes_error()) return std::nullopt;
+  return Obstacle{"the storage failed to flush a disk, and the guest has yet to hear of it",
+                  "check the storage; the guest can move once its next sync of that disk has failed, or for a SCSI "
+                  "disk or UEFI's variables, once it is stopped and started"};
+}
+
 std::string Sender::trouble() const {
   if (machine_.hangs()) return "QEMU has not answered for " + baton::to_string(hypervisor::kLongestSilenceOfQemu);
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
-  if (std::string refusal = vfio_refusal(); !refusal.empty()) return refusal;
-  // It could not be opened again, so a pause could be neither finished nor undone.
-  if (machine_.has_corrupt_disk()) return "QEMU has found one of the guest's disks to be corrupt";
-  if (machine_.syncs().owes_error()) return "the storage failed to flush a disk, and the guest has yet to hear of it";
+  if (std::optional<Obstacle> obstacle = lasting_obstacle()) return obstacle->trouble;
   if (machine_.halts().waits_for_room(Time::clock::now())) return "the guest is paused, since its storage is full";
   if (machine_.flusher().keeps_failing()) return "QEMU cannot flush the guest's disks";
   if (pausing_ && machine_.flusher().is_overdue(Time::clock::now())) return "a flush of the guest's disks does not end";
@@ -175,11 +186,7 @@ std::string Sender::vfio_refusal() const {
 }
 
 std::string Sender::remedy() const {
-  if (!vfio_refusal().empty()) return "stop the guest, and move it then";
-  if (machine_.has_corrupt_disk()) return "stop the guest, and repair the image with qemu-img check";
-  if (machine_.syncs().owes_error())
-    return "check the storage; the guest can move once its next sync of that disk has failed, or for a SCSI disk or "
-           "UEFI's variables, once it is stopped and started";
+  if (std::optional<Obstacle> obstacle = lasting_obstacle()) return obstacle->remedy;
   if (machine_.halts().waits_for_room(Time::clock::now())) return "";
   if (machine_.flusher().keeps_failing())
     return "check the storage, and stop and start the guest if its own syncs keep failing";

@@ -31,6 +31,15 @@ class Sender final : public handover::Sender {
   // For the agent to send pages from. Null unless the attempt's go apart from the stream.
   const hypervisor::SharedLayout* guest_layout() const { return pages_ ? &pages_->layout() : nullptr; }
 
+  // What ends every attempt, until the guest or an operator acts. A dry run asks for this too.
+  struct Obstacle {
+    std::string trouble;
+    std::string remedy;
+    // The guest could not start on another host either.
+    bool prevents_start = false;
+  };
+  std::optional<Obstacle> lasting_obstacle() const;
+
   bool busy() const override;
   std::vector<uint32_t> hung() const override;
   std::string trouble() const override;

@@ -162,22 +162,23 @@ void VmLoop::inspect() {
   if (std::exchange(asking_about_caches_, true)) return;
   ask_about_scsi_caches(machine_->disks(), machine_->monitor(), [this](const std::string& trouble) {
     asking_about_caches_ = false;
-    if (trouble.empty()) return void(inspection_.emplace(machine_->images()));
-    vm::Event event;
-    event.set_inspected(trouble);
-    event.set_remedy(kRemedyForScsiCache);
-    agent_.tell(event);
+    cache_trouble_ = trouble;
+    inspection_.emplace(machine_->images());
   });
 }
 
-// It makes the check with which each attempt begins. Trouble with no remedy is the storage's, and may pass.
+// It makes the checks that each attempt makes. Trouble with no remedy is the storage's, and may pass.
 void VmLoop::answer_inspection() {
-  const std::optional<NameCheck::Result> result = inspection_->take_result();
-  if (!result) return;
+  const std::optional<NameCheck::Result> images = inspection_->take_result();
+  if (!images) return;
   inspection_.reset();
+  std::optional<Sender::Obstacle> obstacle = sender_->lasting_obstacle();
+  if (!obstacle && !cache_trouble_.empty()) obstacle = {cache_trouble_, kRemedyForScsiCache};
+  if (!images->remedy.empty()) obstacle = {images->trouble, images->remedy, /*prevents_start=*/true};
   vm::Event event;
-  event.set_inspected(result->remedy.empty() ? "" : result->trouble);
-  event.set_remedy(result->remedy);
+  event.set_inspected(obstacle ? obstacle->trouble : "");
+  event.set_remedy(obstacle ? obstacle->remedy : "");
+  event.set_rejected(obstacle && !obstacle->prevents_start);
   agent_.tell(event);
 }
 

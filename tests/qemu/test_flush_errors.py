@@ -97,9 +97,12 @@ def assert_stays_until_it_has_heard(guest, request=sync_of("vda")):
     assert guest.succeeds("wait; true")
     refused = guest.cluster.json("migrate", "db", *PATIENT, status=1)
     assert "failed to flush a disk" in refused["failure"]["detail"]
+    dry_run = ("drain", "host-0", "--dry-run", *PATIENT)
+    assert "failed to flush a disk" in guest.cluster.run(*dry_run, status=1).stdout
     assert guest.succeeds(sync_of("vdb"))
     assert not guest.succeeds(request)
     assert guest.succeeds(request)
+    guest.cluster.run(*dry_run)
     assert_moves(guest)
 
 

@@ -84,6 +84,15 @@ def test_a_guest_stays_while_it_has_a_scsi_disks_cache_off_unless_that_began_so(
     assert guest.stat().boot == boot
 
 
+def test_a_drain_may_restart_a_guest_that_has_a_scsi_disks_cache_off(images, start_cluster):
+    cluster = start_cluster("--images", images, "--hosts", 2)
+    guest = Guest(cluster, "db", "--disk", "a.qcow2,scsi", "--when-stuck", "restart")
+    guest.load_more_drivers("sda")
+    assert guest.succeeds("echo write through > /sys/class/scsi_disk/0:0:0:0/cache_type")
+    assert cluster.json("drain", "host-0", "--dry-run", *PATIENT)["vms_restarted"] == 1
+    assert cluster.json("drain", "host-0", *PATIENT)["vms_restarted"] == 1
+
+
 def test_a_guests_clock_is_set_after_a_long_pause(images, start_cluster):
     cluster = start_cluster("--images", images, "--hosts", 2)
     guest = Guest(cluster, "db", "--guest-agent")

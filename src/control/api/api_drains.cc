@@ -197,7 +197,8 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
     const auto select = [this, request] {
       return select_hosts_to_cordon(request.selector(), request.force(), parts_.context.fleet);
     };
-    return dry_run(parts_, std::move(reply), select, std::identity{}, [this, request](const Names& hosts) {
+    const auto to_drains = [](const Names& hosts) { return std::array{hosts}; };
+    return dry_run(parts_, std::move(reply), select, to_drains, [this, request](const Names& hosts) {
       const v1::Drain drain = describe_drain(request, hosts);
       Feasibility feasibility(drain, hosts, parts_.context, parts_.reports);
       return parts_.views.rehearsal(drain, hosts, feasibility);

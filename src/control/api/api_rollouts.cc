@@ -460,12 +460,12 @@ void Api::start_rollout(const Caller& caller, v1::StartRolloutRequest request, R
   if (absl::Status status = validate_start(request); !status.ok()) return reply(status);
   if (request.dry_run()) {
     const auto select = [this, request] { return hosts_to_maintain(parts_, request); };
-    const auto to_inspect = [this](const Names& hosts) {
-      Names names;
-      for (const Host* host : hosts_to_rehearse(hosts, parts_.context.fleet)) names.insert(host->name);
-      return names;
+    const auto to_drains = [this](const Names& hosts) {
+      std::vector<Names> drains;
+      for (const Host* host : hosts_to_rehearse(hosts, parts_.context.fleet)) drains.push_back({host->name});
+      return drains;
     };
-    return dry_run(parts_, std::move(reply), select, to_inspect, [this, request](const Names& hosts) {
+    return dry_run(parts_, std::move(reply), select, to_drains, [this, request](const Names& hosts) {
       v1::Rollout rollout = describe_rollout(request, parts_).rollout();
       rollout.set_spare_percent(parts_.spare_room.percent_without({}));
       return rehearse_rollout(std::move(rollout), hosts, parts_.context, parts_.reports, parts_.views,

@@ -140,4 +140,8 @@ bool is_free_to_move(const Vm& vm, const v1::Settings& settings, const Context& 
   return !foreseen_failure(vm, settings, context, reports);
 }
 
+bool prevents_start(const v1::Failure& defect) {
+  return defect.reason() != v1::REASON_NONE && defect.reason() != v1::REASON_INCOMPATIBLE;
+}
+
 }  // namespace baton::control

@@ -36,5 +36,7 @@ std::optional<v1::Failure> foreseen_failure(const Vm& vm, const v1::Settings& se
                                             const Reports& reports);
 // Whether the service should move it unasked, as to make room: nothing at all stands in the way.
 bool is_free_to_move(const Vm& vm, const v1::Settings& settings, const Context& context, const Reports& reports);
+// Whether a defect that an inspection has found would also keep the VM from starting on another host.
+bool prevents_start(const v1::Failure& defect);
 
 }  // namespace baton::control

@@ -22,20 +22,20 @@ Names hosts_to_empty_first(const Names& hosts, const Fleet& fleet, const Placeme
     vms += host->owned;
   }
   if (loaded.size() < 2 || vms > kMostVmsRehearsed) return {};
-  const size_t unplaced_together = placement.rehearse(loaded, {}).size();
+  const size_t unplaced_together = placement.rehearse(loaded, {}).unplaced.size();
   if (unplaced_together == 0) return {};
 
   std::vector<std::string> order;
   size_t unplaced_alone = 0;
   for (const std::string& name : loaded) {
-    const size_t unplaced = placement.rehearse({name}, {}).size();
+    const size_t unplaced = placement.rehearse({name}, {}).unplaced.size();
     unplaced_alone += unplaced;
     if (unplaced == 0) order.push_back(name);
   }
   if (unplaced_together <= unplaced_alone) return {};
   std::ranges::stable_sort(order, {}, [&](const std::string& name) { return fleet.host(name)->taken; });
   const auto fits_with_those_before = [&](const std::string& last) {
-    return placement.rehearse(Names(std::as_const(order).data(), &last + 1), {}).empty();
+    return placement.rehearse(Names(std::as_const(order).data(), &last + 1), {}).unplaced.empty();
   };
   return {order.begin(), std::ranges::partition_point(order, fits_with_those_before)};
 }

@@ -261,7 +261,12 @@ void Reports::on_inspection(const Vm& vm, v1::Failure defect) {
 
 void Reports::on_storage_inspection(const std::string& host, v1::Failure trouble) {
   storage_troubles_.erase(host);
-  if (trouble.reason() != v1::REASON_NONE) storage_troubles_[host] = {std::move(trouble), context_.now()};
+  storage_reached_at_.erase(host);
+  if (trouble.reason() == v1::REASON_NONE) {
+    storage_reached_at_[host] = context_.now();
+  } else {
+    storage_troubles_[host] = {std::move(trouble), context_.now()};
+  }
 }
 
 const v1::Failure* Reports::defect_of(const Vm& vm) const {
@@ -280,6 +285,14 @@ Names Reports::hosts_with_storage_trouble() const {
   Names hosts;
   for (const auto& [host, trouble] : storage_troubles_) {
     if (storage_trouble_of(host)) hosts.insert(host);
+  }
+  return hosts;
+}
+
+Names Reports::hosts_that_reach_storage() const {
+  Names hosts;
+  for (const auto& [host, at] : storage_reached_at_) {
+    if (context_.now() < at + kInspectionLasts) hosts.insert(host);
   }
   return hosts;
 }

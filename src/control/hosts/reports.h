@@ -99,6 +99,8 @@ class Reports : public Fleet::Listener {
   // Null unless an inspection has just found some.
   const v1::Failure* storage_trouble_of(const std::string& host) const;
   Names hosts_with_storage_trouble() const;
+  // Those in which one has just found none.
+  Names hosts_that_reach_storage() const;
   // No migration starts from such a host, since it could not be told its deadline.
   bool awaits_clock_of(const Host& host) const;
   const SendRates& present_rates() const { return present_rates_; }
@@ -156,6 +158,7 @@ class Reports : public Fleet::Listener {
   std::map<std::string, ClaimReport> claims_;
   // By host.
   std::map<std::string, StorageTrouble> storage_troubles_;
+  std::map<std::string, Time> storage_reached_at_;
   std::map<std::string, Warning> warnings_;
   std::map<std::string, Forecast> forecasts_;
   std::map<std::string, Refusal> refusals_;

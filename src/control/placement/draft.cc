@@ -62,6 +62,14 @@ std::vector<const Room*> Draft::sample(const Wish& wish, size_t count) {
   return rooms;
 }
 
+Names Draft::changed_hosts() const {
+  Names names;
+  for (const Host* host : touched_) {
+    if (changed_.room_on(*host)) names.insert(host->name);
+  }
+  return names;
+}
+
 void Draft::move(const Vm& vm, const Host& to) {
   moved_[&vm] = &to;
   take(to, vm.resources);

@@ -18,6 +18,8 @@ class Draft {
   // Hosts that would do but for room: the emptiest few of each group, so that there are about `count` or more.
   std::vector<const Room*> sample(const Wish& wish, size_t count);
   bool has_moved(const Vm& vm) const { return moved_.contains(&vm); }
+  // The hosts whose room it has changed.
+  Names changed_hosts() const;
 
   void move(const Vm& vm, const Host& to);
   void move_back(const Vm& vm);

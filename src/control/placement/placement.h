@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 #include <span>
 #include <vector>
@@ -110,9 +111,25 @@ class Placement : public Fleet::Listener {
   // The least that the running drains can still take.
   Duration time_left_in_drains() const { return time_left_in_drains_; }
 
-  // The VMs of these hosts, and those `landing` on them, that would fit nowhere if the hosts were drained, and
-  // the `unusable` took none.
-  Unplaced rehearse(const Names& hosts, const Names& landing, const Names& unusable = {}) const;
+  // What there is of one kind of host.
+  struct Rest {
+    size_t hosts = 0;
+    size_t free_slots = 0;
+  };
+  using Rests = std::map<const Offer*, Rest, RoomIndex::ByOffer>;
+  // Some of the hosts that take VMs. It holds until the fleet next changes.
+  struct Subset {
+    RoomIndex rooms;
+    Rests rests;
+  };
+  struct Rehearsal {
+    Unplaced unplaced;
+    // The hosts that the other VMs would go to, or that would make room for them.
+    Names counted_on;
+  };
+  std::unique_ptr<const Subset> subset(const Names& hosts) const;
+  // Finds hosts for the VMs of these hosts, and for those `landing` on them, as a drain of them would.
+  Rehearsal rehearse(const Names& hosts, const Names& landing, const Subset* among = nullptr) const;
 
   // Takes room until the mirror shows the VM there, or until it is released. Each write has its own, since two calls
   // may be creating a VM of one name.

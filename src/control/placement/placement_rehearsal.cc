@@ -67,12 +67,7 @@ size_t take_slots(Group& group, size_t wanted, std::vector<Group>& groups) {
   return count;
 }
 
-// What would be left of each kind of host.
-struct Rest {
-  size_t hosts = 0;
-  size_t free_slots = 0;
-};
-using Rests = std::map<const Offer*, Rest, RoomIndex::ByOffer>;
+using Rests = Placement::Rests;
 
 // On a kind of host of which its group was dealt a slot, if it fits one.
 const Room* find_dealt_room(const Wish& wish, Group& group, Rests& rests, Draft& draft) {
@@ -141,15 +136,29 @@ bool Placement::kept_for_others(const Kind& kind, const Need& need) const {
   return take_slots(one_more, 1, groups) == 0;
 }
 
-Placement::Unplaced Placement::rehearse(const Names& hosts, const Names& landing, const Names& unusable) const {
-  Draft draft(open_);
-  Rests rests;
-  for (const auto& [offer, kind] : kinds_) rests[&offer] = {kind.hosts, kind.free_slots};
-  Names closed = unusable;
-  closed.insert(hosts.begin(), hosts.end());
-  for (const auto& name : closed) {
+std::unique_ptr<const Placement::Subset> Placement::subset(const Names& hosts) const {
+  auto subset = std::make_unique<Subset>();
+  for (const auto& name : hosts) {
     const Seat& seat = seats_.at(fleet_.host(name));
-    if (!seat.kind || seat.cordoned) continue;
+    if (!open_.room_on(*seat.room.host)) continue;
+    subset->rooms.set(seat.room);
+    subset->rests[seat.room.offer].hosts += 1;
+    subset->rests[seat.room.offer].free_slots += seat.free_slots;
+  }
+  return subset;
+}
+
+Placement::Rehearsal Placement::rehearse(const Names& hosts, const Names& landing, const Subset* among) const {
+  Draft draft(among ? among->rooms : open_);
+  Rests rests;
+  if (among) {
+    rests = among->rests;
+  } else {
+    for (const auto& [offer, kind] : kinds_) rests[&offer] = {kind.hosts, kind.free_slots};
+  }
+  for (const auto& name : hosts) {
+    const Seat& seat = seats_.at(fleet_.host(name));
+    if (!seat.kind || seat.cordoned || (among && !among->rooms.room_on(*seat.room.host))) continue;
     rests[seat.room.offer].hosts -= 1;
     rests[seat.room.offer].free_slots -= seat.free_slots;
     draft.cordon(*seat.room.host);
@@ -185,7 +194,7 @@ Placement::Unplaced Placement::rehearse(const Names& hosts, const Names& landing
     const Room* cordoned = cordoned_.find(need, [&](const Host& host) { return hosts.contains(host.name); });
     unplaced.emplace_back(vm, with_hint_at(cordoned, failure));
   }
-  return unplaced;
+  return {std::move(unplaced), draft.changed_hosts()};
 }
 
 }  // namespace baton::control

@@ -1,6 +1,7 @@
 // Asks the VM's owner, the store's voters and the destinations at once, so that an answer takes one round trip.
 #include "control/restarts/inquiry.h"
 
+#include "control/condition/blockers.h"
 #include "control/hosts/host_writes.h"
 #include "control/migrations/recovery.h"
 #include "control/requests/calls.h"
@@ -35,7 +36,7 @@ absl::StatusOr<const Host*> RestartInquiry::find_host(const Vm& vm, bool elsewhe
 
 const v1::Failure* RestartInquiry::defect(const Vm& vm) const {
   const auto* probe = find(probes_, vm.owner->name);
-  return probe && (*probe)->message.blocker().reason() != v1::REASON_NONE ? &(*probe)->message.blocker() : nullptr;
+  return probe && prevents_start((*probe)->message.blocker()) ? &(*probe)->message.blocker() : nullptr;
 }
 
 bool RestartInquiry::is_stale() const {

@@ -346,7 +346,7 @@ void RolloutReconciler::block_if_no_room_will_come(const Rollout& rollout, const
 
 // One that no other host could take over from may still be restarted on one.
 Placement::Unplaced RolloutReconciler::vms_without_room(const Names& hosts, const Names& landing) const {
-  Placement::Unplaced unplaced = helpers_.placement.rehearse(hosts, landing);
+  Placement::Unplaced unplaced = helpers_.placement.rehearse(hosts, landing).unplaced;
   std::erase_if(unplaced, [&](const auto& entry) {
     const auto& [vm, failure] = entry;
     return last_resort_after(failure.reason(), vm->record.policy()) == v1::METHOD_RESTART &&

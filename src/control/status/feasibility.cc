@@ -23,7 +23,8 @@ Feasibility::Feasibility(const v1::Drain& drain, Names hosts, const Context& con
       overrides_(drain.overrides()),
       drain_cap_(Rate::of(Bytes{drain.limits().cap_bytes_per_s()}, 1s)),
       time_limit_(from_ms(drain.limits().time_limit_ms())),
-      hosts_(std::move(hosts)) {
+      hosts_(std::move(hosts)),
+      with_storage_trouble_(reports.hosts_with_storage_trouble()) {
   for (const auto& [name, host] : fleet_.hosts()) {
     if (!is_destination(host)) continue;
     ++destinations_by_rack_[host.spec().rack()];
@@ -122,8 +123,31 @@ bool Feasibility::has_way_around(const v1::Failure& failure, const Vm& vm, const
            !lack_of_time(vm, source, settings);
   }
   const auto holds = [](const Blocker& blocker) { return blocker.effect == Blocker::kHolds; };
-  return !reports_.claim_obstacle(vm) && !reports_.defect_of(vm) &&
+  return !reports_.claim_obstacle(vm) && !cannot_start(vm) &&
          std::ranges::none_of(blockers_of(vm, context_, reports_), holds);
+}
+
+bool Feasibility::cannot_start(const Vm& vm) const {
+  const v1::Failure* defect = reports_.defect_of(vm);
+  return defect && prevents_start(*defect);
+}
+
+Placement::Unplaced Feasibility::kept_by_storage(const Names& hosts, const Names& landing, const Names& counted_on,
+                                                 const Placement& placement) {
+  const auto troubled = std::ranges::find_if(with_storage_trouble_, [&](const auto& name) {
+    return !hosts.contains(name) && reports_.storage_trouble_of(name);
+  });
+  if (troubled == with_storage_trouble_.end()) return {};
+  v1::Failure failure = *reports_.storage_trouble_of(*troubled);
+  failure.set_detail("no host that is known to reach the shared storage has room for it; " + failure.detail());
+  if (!reaching_storage_) reaching_storage_ = placement.subset(reports_.hosts_that_reach_storage());
+  const auto reaches_it = [&](const std::string& name) { return reaching_storage_->rooms.room_on(*fleet_.host(name)); };
+  if (std::ranges::all_of(counted_on, reaches_it)) return {};
+  Placement::Unplaced kept;
+  for (const auto& [vm, lack_of_room] : placement.rehearse(hosts, landing, reaching_storage_.get()).unplaced) {
+    if (!has_no_process(vm->record) && !cannot_start(*vm)) kept.emplace_back(vm, failure);
+  }
+  return kept;
 }
 
 // Pages of zeros are not sent, but only the source knows how many there are. So the whole VM counts.

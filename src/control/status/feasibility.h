@@ -6,6 +6,7 @@
 #include <set>
 
 #include "control/hosts/reports.h"
+#include "control/placement/placement.h"
 #include "control/state/context.h"
 
 namespace baton::control {
@@ -23,6 +24,10 @@ class Feasibility {
   // Whether the VM's policy allows a last resort, and nothing is known to stand in the way of that. A long pause uses
   // up time in the same way.
   bool has_way_around(const v1::Failure& failure, const Vm& vm, const Host& source);
+  // The VMs of a rehearsal that run, and that fit on no host which is known to reach the shared storage. There are
+  // none while no host is known to have trouble with that.
+  Placement::Unplaced kept_by_storage(const Names& hosts, const Names& landing, const Names& counted_on,
+                                      const Placement& placement);
   // Unknown if nothing is declared, and the host has never sent.
   Rate rate_of(const Host& source) const { return slowest_limit(source).rate; }
 
@@ -34,6 +39,7 @@ class Feasibility {
   };
 
   bool is_destination(const Host& host) const { return host.up() && !host.cordoned() && !hosts_.contains(host.name); }
+  bool cannot_start(const Vm& vm) const;
   // Unknown unless every destination's link is declared.
   Rate fastest_destination(const Host& source) const;
   Limit slowest_limit(const Host& source) const;
@@ -55,6 +61,9 @@ class Feasibility {
   const Names hosts_;
   std::map<Rate, size_t> destinations_by_link_;
   std::map<std::string, size_t> destinations_by_rack_;
+  const Names with_storage_trouble_;
+  // Made when it is first needed.
+  std::unique_ptr<const Placement::Subset> reaching_storage_;
 };
 
 }  // namespace baton::control

@@ -14,8 +14,8 @@ constexpr Duration kTimeToAnswer = 4s;
 constexpr Duration kLongestBatch = 5s;
 // For each batch, so that a dry run of the whole fleet does not swamp the storage.
 constexpr size_t kMostAsked = 256;
-// For the same reason. A drain passes over a destination whose storage fails, so only trouble that many have stops it.
-constexpr size_t kMostDestinations = 128;
+// So many other destinations are asked at once, since little time is left once one has been found to hang.
+constexpr size_t kSpareDestinations = 128;
 
 v1::Failure trouble_with_storage(const std::string& host, const std::string& error) {
   v1::Failure trouble;
@@ -37,10 +37,10 @@ Inspections::Inspections(Context& context, Reports& reports, StorageProbes& prob
 
 void Inspections::inspect(const Vm& vm) {
   if (!has_images_open(vm) || !singly_.insert(vm.name).second) return;
-  begin({{vm.owner->name, vm.name}}, [this, name = vm.name] { singly_.erase(name); });
+  begin({.unasked = {{vm.owner->name, vm.name}}, .then = [this, name = vm.name] { singly_.erase(name); }});
 }
 
-void Inspections::inspect_vms_of(const Names& hosts, std::function<void()> then) {
+void Inspections::inspect_vms_of(const Names& hosts, Names destinations, std::function<void()> then) {
   std::deque<Question> questions;
   bool has_running_vms = false;
   for (const std::string& name : hosts) {
@@ -52,27 +52,34 @@ void Inspections::inspect_vms_of(const Names& hosts, std::function<void()> then)
     }
   }
   if (!has_running_vms) return then();
-  size_t destinations = 0;
+  std::vector<std::string> held_back;
+  size_t spares = 0;
   for (const auto& [name, host] : context_.fleet.hosts()) {
     if (hosts.contains(name) || host.cordoned() || !host.up()) continue;
-    questions.push_front({name});
-    if (++destinations == kMostDestinations) break;
+    const bool is_asked = destinations.contains(name) || spares++ < kSpareDestinations;
+    is_asked ? questions.push_front({name}) : held_back.push_back(name);
   }
-  begin(std::move(questions), std::move(then));
+  begin({.unasked = std::move(questions),
+         .counted_on = std::move(destinations),
+         .held_back = std::move(held_back),
+         .then = std::move(then)});
 }
 
-void Inspections::begin(std::deque<Question> questions, std::function<void()> then) {
-  batches_.push_back(
-      {.unasked = std::move(questions), .give_up = context_.now() + kLongestBatch, .then = std::move(then)});
+void Inspections::begin(Batch batch) {
+  batch.give_up = context_.now() + kLongestBatch;
+  batches_.push_back(std::move(batch));
   advance(batches_.back());
   alarm_.ring_within(kLookEvery);
 }
 
 void Inspections::advance(Batch& batch) {
-  std::erase_if(batch.asked, [this](const Question& question) {
-    const bool is_over = question.probe->answered || context_.now() >= question.probe->asked_at + kTimeToAnswer;
-    if (is_over) take(question);
-    return is_over;
+  std::erase_if(batch.asked, [&](const Question& question) {
+    if (!question.probe->answered && context_.now() < question.probe->asked_at + kTimeToAnswer) return false;
+    take(question);
+    if (batch.counted_on.contains(question.host) && reports_.storage_trouble_of(question.host)) {
+      for (std::string& host : std::exchange(batch.held_back, {})) batch.unasked.push_back({std::move(host)});
+    }
+    return true;
   });
   for (; !batch.unasked.empty() && batch.asked.size() < kMostAsked; batch.unasked.pop_front()) {
     Question& question = batch.asked.emplace_back(std::move(batch.unasked.front()));

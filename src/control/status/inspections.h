@@ -16,9 +16,9 @@ class Inspections {
 
   // It does nothing while that VM is being inspected.
   void inspect(const Vm& vm);
-  // With those hosts, and others that might take their VMs. `then` is called at once if they have no VM that runs, and
-  // otherwise within 5 s.
-  void inspect_vms_of(const Names& hosts, std::function<void()> then);
+  // With those hosts, the `destinations` that are counted on for their VMs, and others that might stand in for those.
+  // `then` is called at once if they have no VM that runs, and otherwise within 5 s.
+  void inspect_vms_of(const Names& hosts, Names destinations, std::function<void()> then);
 
  private:
   struct Question {
@@ -29,12 +29,15 @@ class Inspections {
   };
   struct Batch {
     std::deque<Question> unasked;
-    std::vector<Question> asked;
-    Time give_up;
+    std::vector<Question> asked{};
+    // If one of the first has trouble, all of the second are asked too.
+    Names counted_on{};
+    std::vector<std::string> held_back{};
+    Time give_up{};
     std::function<void()> then;
   };
 
-  void begin(std::deque<Question> questions, std::function<void()> then);
+  void begin(Batch batch);
   void advance(Batch& batch);
   void work();
   void take(const Question& question);

@@ -32,6 +32,8 @@ class Views {
   const v1::Drain& recent_count(const Drain& drain) const;
   // For how long a running drain has moved no VM, though notice and windows allowed it to.
   Duration standstill_of(const Drain& drain) const;
+  // The hosts that a dry run for these would count on.
+  Names destinations_in_rehearsal(const Names& hosts) const;
   // The answer to a dry run of this drain.
   v1::Drain rehearsal(v1::Drain drain, const Names& hosts, Feasibility& feasibility) const;
   // The last record of a drain that has nothing more to try: FINISHED if every VM moved, and otherwise INCOMPLETE.

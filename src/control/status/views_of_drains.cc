@@ -183,21 +183,6 @@ void allow_for(v1::Drain& view, Bytes left, Rate rate) {
   view.set_seconds_to_copy(std::max(view.seconds_to_copy(), to_seconds(rate.time_for(left))));
 }
 
-// The VMs that run, and that fit only on hosts which could not claim them.
-Placement::Unplaced kept_by_destinations_storage(const Names& hosts, const Names& landing, const Placement& placement,
-                                                 const Reports& reports) {
-  Names unusable = reports.hosts_with_storage_trouble();
-  std::erase_if(unusable, [&](const std::string& host) { return hosts.contains(host); });
-  Placement::Unplaced kept;
-  if (unusable.empty()) return kept;
-  v1::Failure failure = *reports.storage_trouble_of(*unusable.begin());
-  failure.set_detail("no host that can use the shared storage has room for it; " + failure.detail());
-  for (const auto& [vm, lack_of_room] : placement.rehearse(hosts, landing, unusable)) {
-    if (!has_no_process(vm->record) && !reports.defect_of(*vm)) kept.emplace_back(vm, failure);
-  }
-  return kept;
-}
-
 }  // namespace
 
 struct Views::Census {
@@ -507,6 +492,10 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
   return record;
 }
 
+Names Views::destinations_in_rehearsal(const Names& hosts) const {
+  return placement_.rehearse(hosts, landing_on(hosts, fleet_)).counted_on;
+}
+
 v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, Feasibility& feasibility) const {
   const Names landing = landing_on(hosts, fleet_);
   drain.set_vms_total(landing.size());
@@ -523,13 +512,14 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, Feasibility& fea
     not_emptied.insert(host.name);
   };
   std::set<const Vm*> judged;
-  for (const auto& [vm, failure] : placement_.rehearse(hosts, landing)) {
+  const auto [unplaced, counted_on] = placement_.rehearse(hosts, landing);
+  for (const auto& [vm, failure] : unplaced) {
     if (!can_leave_its_host(*vm) || !judged.insert(vm).second) continue;
     const bool has_way_out = !for_all && feasibility.has_way_around(failure, *vm, *vm->owner) &&
                              could_start_beyond(hosts, *vm, context_, placement_);
     has_way_out ? add_last_resort(drain, *vm, *vm->owner, failure) : add_foreseen(*vm, *vm->owner, failure);
   }
-  for (const auto& [vm, failure] : kept_by_destinations_storage(hosts, landing, placement_, reports_)) {
+  for (const auto& [vm, failure] : feasibility.kept_by_storage(hosts, landing, counted_on, placement_)) {
     if (can_leave_its_host(*vm) && judged.insert(vm).second) add_foreseen(*vm, *vm->owner, failure);
   }
   for (const auto& name : hosts) {

@@ -164,6 +164,43 @@ TEST_F(BlockersTest, ADryRunCountsOnlyDestinationsThatCanUseTheStorage) {
   EXPECT_THAT(drain.blockers(0).failure().detail(), testing::HasSubstr("host b has trouble with the shared storage"));
 }
 
+// Of many hosts, only the last two by name may take the VM.
+class LargeFleetsStorage : public BlockersTest {
+ protected:
+  void SetUp() override {
+    BlockersTest::SetUp();
+    for (int i = 0; i < 140; ++i) add_host(fmt::format("other-{}", i));
+    for (const char* name : {"y", "z"}) add_host(name);
+    for (const char* name : {"a", "y", "z"}) {
+      (*host(name).spec.mutable_labels())["pool"] = "rare";
+      host(name).restart();
+    }
+    wait(3s);
+    add_vm("db", "a");
+  }
+};
+
+TEST_F(LargeFleetsStorage, ADryRunFailsIfTheOnlyRoomIsOnHostsThatHaveLostIt) {
+  host("y").storage_error = "it is gone";
+  host("z").storage_error.reset();
+  const v1::Drain drain = dry_run();
+  ASSERT_EQ(drain.blockers_size(), 1);
+  EXPECT_THAT(drain.blockers(0).failure().detail(), testing::HasSubstr("has trouble with the shared storage"));
+  const auto rollout = call(&Api::start_rollout, kHostA + "limits { max_hosts: 1 } dry_run: true");
+  EXPECT_EQ(rollout.value().counts().blocked(), 1);
+}
+
+TEST_F(LargeFleetsStorage, ADryRunPassesIfEitherOfThoseHasIt) {
+  for (const char* name : {"y", "z"}) {
+    for (const auto& error : {std::optional<std::string>{"it is gone"}, {}}) {
+      host(name).storage_error = error;
+      EXPECT_THAT(dry_run().blockers(), IsEmpty()) << name;
+      host(name).storage_error = "";
+      wait(10s);
+    }
+  }
+}
+
 TEST_F(BlockersTest, AnImageThatIsGoneEndsADrainAndIsHeldAgainstNoHost) {
   add_guest();
   host("a").lost_images = {"db"};
