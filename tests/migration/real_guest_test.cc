@@ -290,7 +290,20 @@ TEST_F(GuestWhoseRestartFailed, StaysOffIfItWasThenStopped) {
   EXPECT_THAT(is_recovered(), ElementsAre("store POWERED_OFF"));
 }
 
-// Expected to fail: only its host writes the stop down (journal/bugs/recover-reads-only-the-newest-claim.md).
+// Its agent was down, or it has been given the guest of a host that was fenced.
+TEST_F(GuestWhoseRestartFailed, StaysOffIfItsHostHeardOfTheStopOnlyLater) {
+  for (const char* name : {"a", "b"}) {
+    GuestsHost host{name};
+    add_claims(host);
+    host.record_is(fmt::format("id: 1 owner: '{}' first_epoch: 4 epoch: 8 power: OFF", name));
+    ASSERT_TRUE(host.files().contains("vms/vm/stopped-a-3")) << name;
+    recovering.files()["vms/vm/stopped-a-3"] = host.files()["vms/vm/stopped-a-3"];
+  }
+  EXPECT_THAT(is_recovered(), ElementsAre("store POWERED_OFF"));
+}
+
+// Expected to fail: the lost store had the only trace of the stop
+// (journal/bugs/recover-reads-only-the-newest-claim.md).
 TEST_F(GuestWhoseRestartFailed, StaysOffIfItWasStoppedWhileItsHostCouldNotWrite) {
   GuestsHost host{"a"};
   add_claims(host);

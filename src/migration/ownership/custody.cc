@@ -116,7 +116,6 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
     standing_ = event.has_found() ? event.found() : event.running();
     process_ = Process::kHeld;
     failed_starts_ = 0;
-    has_failed_to_start_ = false;
     trouble_.clear();
     asked_to_describe_ = false;
   }

@@ -195,8 +195,8 @@ class Custody {
   uint64_t newest_epoch_started_ = 0;
   Time no_start_before_{};
   uint32_t failed_starts_ = 0;
-  // On any host, since it last ran or was stopped.
-  bool has_failed_to_start_ = false;
+  // This agent has seen to it that the storage says so, since the guest was last stopped.
+  bool has_traced_stop_ = false;
   // The epoch of the last process that this agent started in vain.
   uint64_t failed_epoch_ = 0;
   bool journal_is_old_ = false;

@@ -153,12 +153,14 @@ bool Custody::has_unrecorded_stop() const {
   return is_recovered && (backup.stopped() || !is_comparable(*last) || began_since_backup(*last));
 }
 
-// A guest that is stopped between two failed starts has no process whose end would say so. `vm recover` would boot it.
+// A guest that is stopped while it is down has no process whose end would say so, and `vm recover` would boot it.
+// The stop may have come while its host was away, so an agent looks once at every stopped guest that it has.
 Custody::Wish Custody::leave_trace_of_stop() {
-  wants_to_start_ = has_failed_to_start_ && claim_.settled();
+  wants_to_start_ = !has_traced_stop_ && claim_.settled();
   if (!wants_to_start_ || !claim_.has_inquired()) return std::nullopt;
   claim_.record_stop(record());
-  has_failed_to_start_ = wants_to_start_ = false;
+  has_traced_stop_ = true;
+  wants_to_start_ = false;
   return std::nullopt;
 }
 

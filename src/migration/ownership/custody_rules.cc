@@ -79,7 +79,7 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
     if (record().deleting() && !std::exchange(checkpoints_deleted_, true)) actions.add(action::Forget{});
     if (record().deleting()) return may_remove(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
     if (is_powered_off(record())) return leave_trace_of_stop();
-    has_failed_to_start_ |= failed_starts_ > 0 || !record().start_failures().empty();
+    has_traced_stop_ = false;
     if (record().power() != cluster::VmRecord::ON) return change(Change::POWERED_OFF, 0);
     if (Wish report = report_failed_start()) return report;
     if (now < no_start_before_) return std::nullopt;
