@@ -9,5 +9,7 @@ next could not finish.
 left at its host's rate. With no estimate, as during a first load, it is withdrawn only in the first tenth of the
 deadline.
 
+That let VMs land on cordoned hosts, and [has been replaced](late-attempt-lands-on-a-cordoned-host.md).
+
 **Tests.** `cordon-makes-a-vm-miss-its-deadline.py`;
-`MigrationTest.AnAttemptToACordonedHostIsGivenUpOnlyIfThereIsTimeForTwoLikeIt`.
+`MigrationTest.AnAttemptToACordonedHostIsTheLastIf…`.

@@ -56,18 +56,22 @@ TEST_F(MigrationTest, ItReleasesItsVmWhileItWaitsForADestinationThatIsAway) {
   EXPECT_THAT(call(&Api::get_vm, named("vm")), Fails(absl::StatusCode::kNotFound));
 }
 
-TEST_F(MigrationTest, AnAttemptToACordonedHostIsGivenUpOnlyIfThereIsTimeForTwoLikeIt) {
+TEST_F(MigrationTest, AnAttemptToACordonedHostIsTheLastIfThereIsNoTimeForAnotherLikeIt) {
   host("a").backlog.set_bytes_per_s(1000);
-  migrate("vm", "settings { deadline_ms: 600000 }");
-  report_progress("vm", "total_bytes: 400000 left_bytes: 390000");
-  arm("vm");
-  wait(1s);
-  ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'").ok());
-  wait(2s);
-  EXPECT_FALSE(record("vm").attempt().unwanted());
-  report_progress("vm", "total_bytes: 400000 left_bytes: 200000");
-  wait(3s);
-  EXPECT_TRUE(record("vm").attempt().unwanted());
+  for (const auto& [left, is_retried] : {std::pair{"590000", false}, {"200000", true}}) {
+    const std::string name = migrate("vm", "settings { deadline_ms: 600000 }");
+    wait(10s);
+    report_progress("vm", std::string("total_bytes: 600000 tally { sent_bytes: 1 } left_bytes: ") + left);
+    arm("vm");
+    wait(1s);
+    ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'").ok());
+    wait(100ms);
+    const Attempt attempt = record("vm").attempt();
+    EXPECT_TRUE(attempt.unwanted());
+    EXPECT_EQ(attempt.unwanted_ending().retry(), is_retried);
+    fail("vm", v1::REASON_NO_CAPACITY, /*retry=*/false);
+    wait(1s);
+  }
 }
 
 TEST_F(MigrationTest, OneToAHostThatHasYetToCleanUpSaysSo) {
@@ -368,17 +372,38 @@ TEST_F(MigrationTest, ADrainOfItsDestinationWithdrawsAnAttemptThatHasTimeToStart
   EXPECT_EQ(destination(), first == "b" ? "c" : "b");
 }
 
-TEST_F(MigrationTest, OneThatHasNoTimeToStartAgainLandsAndIsMovedOn) {
+TEST_F(MigrationTest, ACordonKeepsOffAVmThatHasLittleTimeToStartAgain) {
   const std::string name = migrate("vm", "settings { deadline_ms: 10000 }");
-  const std::string first = destination();
+  const std::string cordoned = destination();
   wait(3s);
-  const std::string emptying = start_drain("selector { hosts: '" + first + "' }");
-  wait(500ms);
-  ASSERT_EQ(destination(), first);
+  call(&Api::cordon_hosts, "selector { hosts: '" + cordoned + "' } reason: 'test'").value();
+  wait(1s);
   complete_all();
-  EXPECT_EQ(migration(name).attempts(), 1);
-  EXPECT_NE(record("vm").owner(), first);
-  EXPECT_EQ(drain(emptying).state(), v1::Drain::FINISHED);
+  EXPECT_EQ(migration(name).state(), Migration::COMPLETED);
+  EXPECT_NE(record("vm").owner(), cordoned);
+}
+
+TEST_F(MigrationTest, OneThatHasNoTimeToStartAgainFailsAtOnceAndNamesTheCordon) {
+  const std::string name = migrate("vm", "settings { deadline_ms: 10000 }");
+  const std::string cordoned = destination();
+  wait(7s);
+  start_drain("selector { hosts: '" + cordoned + "' }");
+  wait(1s);
+  EXPECT_EQ(migration(name).state(), Migration::FAILED);
+  EXPECT_THAT(migration(name).failure().detail(), testing::HasSubstr(cordoned + " was cordoned"));
+  EXPECT_EQ(record("vm").owner(), "a");
+}
+
+TEST_F(MigrationTest, ADrainGivesThatVmAnotherMigrationWithAWholeDeadline) {
+  const std::string name = start_drain("selector { hosts: 'a' } settings { deadline_ms: 10000 }");
+  const std::string cordoned = destination();
+  wait(7s);
+  call(&Api::cordon_hosts, "selector { hosts: '" + cordoned + "' } reason: 'test'").value();
+  wait(6s);
+  complete_all();
+  EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
+  EXPECT_NE(record("vm").owner(), cordoned);
+  EXPECT_EQ(call(&Api::list_migrations, "")->migrations_size(), 2);
 }
 
 TEST_F(MigrationTest, AnAttemptThatItsSourceIgnoresIsWithdrawnWellPastTheDeadline) {

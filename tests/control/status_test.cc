@@ -226,6 +226,17 @@ TEST_F(StatusTest, AFailureOfAnEarlierDestinationIsNotPassedOffAsTheLastOnes) {
   EXPECT_THAT(migration(name).failure().detail(), HasSubstr("an earlier attempt, and time ran out as one to " + last));
 }
 
+TEST_F(StatusTest, AnOfferThatTheDeadlineCutShortDoesNotHideThatPausesWereTooLong) {
+  add_vm("vm", "a");
+  wait(1s);
+  const std::string name = migrate("vm");
+  fail("vm", v1::REASON_PAUSE_BUDGET, /*retry=*/true);
+  wait(1s);
+  fail("vm", v1::REASON_DEADLINE, /*retry=*/false);
+  wait(1s);
+  EXPECT_EQ(migration(name).failure().reason(), v1::REASON_PAUSE_BUDGET);
+}
+
 TEST_F(StatusTest, OnlyAnOfferThatHadTimeForAnAnswerHidesWhyTheLastWasRefused) {
   for (const auto& [waited, reason] : {std::pair{1s, v1::REASON_NO_CAPACITY}, {10s, v1::REASON_DEADLINE}}) {
     const std::string vm = fmt::format("vm{}", waited.count());

@@ -42,18 +42,5 @@ TEST_F(ArrivalAfterADryRun, TheDryRunWasRightIfTheDrainBeginsFirst) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blocked, foretold), "foretold");
 }
 
-// late-attempt-lands-on-a-cordoned-host.md
-TEST_F(DrainTest, ACordonKeepsOffAVmThatHasNoTimeToStartAgain) {
-  add_destinations(1, 1);
-  add_vm("vm", "a");
-  migrate("vm", "settings { deadline_ms: 10000 }");
-  const std::string cordoned = record("vm").attempt().destination();
-  wait(3s);
-  call(&Api::cordon_hosts, "selector { hosts: '" + cordoned + "' } reason: 'test'").value();
-  wait(1s);
-  complete_all();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(record("vm").owner(), cordoned), "cordoned");
-}
-
 }  // namespace
 }  // namespace baton::control

@@ -447,18 +447,24 @@ class Steering {
     return spent + rate.time_for(Bytes{progress.left_bytes()});
   }
 
-  // If not, the VM had better land on the cordoned host. A drain moves it on from there.
+  // A default deadline grows with the copy.
   bool can_start_again() {
-    const std::optional<Duration> needed = time_for_a_retry();
-    return needed ? deadline() - age() > 2 * *needed : age() < deadline() / 10;
+    return record().has_sent_at_default_deadline() || deadline() - age() > time_for_a_retry().value_or(age());
   }
 
+  // The cordon holds even if the migration must then fail. It does so at once, since a drain would hold a missed
+  // deadline against the VM.
   void withdraw_if_cordoned() {
     const std::string destination = vm_.attempt().destination();
     const Host* host = fleet_.host(destination);
     if (!host || !host->cordoned() || vm_.attempt().unwanted()) return;
-    if (!can_start_again()) return revisit_in(kJustHeard);
-    turn_back(migration::destination_cordoned(destination));
+    cluster::Ending ending = migration::destination_cordoned(destination);
+    if (!can_start_again()) {
+      ending.set_retry(false);
+      ending.mutable_failure()->mutable_detail()->append(", and the deadline left no time to start again");
+      ending.mutable_failure()->set_advice("migrate it again");
+    }
+    turn_back(std::move(ending));
   }
 
   // A label may change under an attempt.
@@ -561,7 +567,7 @@ class Steering {
     const v1::Reason last = migration().failure().reason();
     if (ending.never_connected() && last == v1::REASON_PEER_LOST) return true;
     return ending.failure().reason() == v1::REASON_DEADLINE && ending.tally().sent_bytes() == 0 &&
-           (last == v1::REASON_PEER_LOST || was_turned_away(last)) &&
+           last != v1::REASON_NONE &&
            context_.clock.since(record().retry_at()) < std::min(kTimeToAnswerAnOffer, deadline() / 4);
   }
 
@@ -796,8 +802,8 @@ class Steering {
     *attempt.mutable_earlier() = record().earlier();
     const Need need = Need::to_migrate(*fleet_.vm(vm_.name()));
     for (const auto& [name, level] : need.requirements.levels) {
-      if (!destination.spec().levels().contains(name)) continue;
       (*attempt.mutable_levels()->mutable_needed())[name] = level;
+      if (!destination.spec().levels().contains(name)) continue;
       (*attempt.mutable_levels()->mutable_offered())[name] = destination.spec().levels().at(name);
     }
     if (!migration::open_attempt(vm_, std::move(attempt))) return;

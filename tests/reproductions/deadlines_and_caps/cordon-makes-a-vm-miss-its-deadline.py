@@ -1,7 +1,6 @@
-"""A VM needs 75 s to be copied under its host's cap, and has 90. After 24 s its destination is cordoned. The attempt is withdrawn because over a minute
-is left "to start again", which is too little, so the migration fails with `deadline` although no fault occurred and
-another host was free. With the default deadline, this can happen to any VM that needs over a minute. With --control the
-cordon comes 10 s later, and the VM lands in time."""
+"""A VM needs 75 s to be copied under its host's cap, and has 90. After 24 s its destination is cordoned. It must not land there, and no other host can
+have it in time. The bug was that it was copied again until it failed with `deadline`, which blames the VM. It must fail at once, name the cordon and run
+on where it was. With --control there is no cordon, and the VM lands in time."""
 
 import sys
 import time
@@ -32,11 +31,17 @@ def main():
         name = c.json("migrate", "db", "--deadline", "90s", "--no-wait")["name"]
         show = lambda: c.ask("migration", "show", name)
         assert wait(lambda: show()["state"] == "RUNNING", 10)
-        time.sleep(34 if "--control" in sys.argv else 24)
-        c.run("host", "cordon", show()["destination"], "--reason", "maintenance")
+        time.sleep(24)
+        control, destination = "--control" in sys.argv, show()["destination"]
+        if not control:
+            c.run("host", "cordon", destination, "--reason", "maintenance")
         assert wait(lambda: show()["state"] in ("COMPLETED", "FAILED"), 80)
-        print(show()["state"], "after", show()["attempts"], "attempts", show().get("failure", ""))
-        return show()["state"] == "FAILED"
+        ended = show()
+        print(ended["state"], "after", ended["attempts"], "attempts", ended.get("failure", ""))
+        if control:
+            return ended["state"] == "FAILED"
+        names_cordon = f"{destination} was cordoned" in ended.get("failure", {}).get("detail", "")
+        return not (names_cordon and ended["attempts"] == 1 and c.runners("db") == ["host-0"])
 
 
 finish(main)
