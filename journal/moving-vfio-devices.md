@@ -45,6 +45,8 @@ The cost is that Baton must keep QEMU's orders itself. They were read in QEMU 10
 - QEMU 10 sends devices' state over multifd by itself once multifd is on, and the first pause ended on an unknown packet. That is now turned off.
 - The next moves, from 10.0.13 to 11.1.4, were rejected, and the devices were the first suspect. It was `virtio-rng`: since 10.0.13 every virtio queue has 1,024 entries, and 11.1 refuses more than its own.
   That holds for any guest that booted on such a QEMU, so the lab's boot on 11.1, and go to 10 and back.
+  The override that 11.1 keeps for older machine types exists only for virtio-mmio, so no flag makes it load them. Placement now knows: a boot on such a host is noted in the guest's record, and follows it.
+  To go by its present host's version would refuse guests that had only moved there, or whose host was upgraded under them.
 - Debian's kernel lacks the bitmap through which a driver reports its DMA log, so the test driver answers that ioctl itself. QEMU's side of it is the real one.
 - The test driver's first way to see a load in the pause missed one under plain QEMU, whose socket had buffered the rest of the stream. It now compares the two hosts' clocks, and sees that one.
 - The first kills "after the grant" all hit the setup, since a device passes through `STOP` and `RUNNING_P2P` on its way to `RESUMING` too. That each took two attempts gave it away.

@@ -146,6 +146,26 @@ TEST_F(LastResortTest, AGuestThatIgnoresItsShutdownIsLeftRunningAndIsStartedAgai
   EXPECT_EQ(shown().state(), v1::Vm::STOPPED);
 }
 
+TEST_F(LastResortTest, AGuestThatIgnoredItsShutdownStaysOffIfItSwitchesItselfOffMuchLater) {
+  add_guest(kRestart);
+  drain_until_stuck();
+  wait(32min);
+  report("a", Change::POWERED_OFF);
+  EXPECT_EQ(shown().state(), v1::Vm::STOPPED);
+}
+
+TEST_F(LastResortTest, AGuestThatTakesAlmostHalfAnHourToObeyIsStartedAgainThoughItsStorageIsLongAway) {
+  add_guest(kRestart);
+  drain_until_stuck();
+  wait(29min);
+  host("a").send(parse<cluster::HostMessage>(fmt::format(
+      "change {{ vm: 'vm' change {{ kind: STOPPED epoch: {} guest_powered_off: true }} }}", record("vm").epoch())));
+  wait(3min);
+  ASSERT_EQ(record("vm").power(), VmRecord::SHUT_DOWN);
+  report("a", Change::POWERED_OFF);
+  EXPECT_EQ(record("vm").power(), VmRecord::ON);
+}
+
 TEST_F(LastResortTest, WithdrawingItCallsOffTheShutdownInTheSameWrite) {
   add_guest(kRestart);
   const std::string name = drain_until_stuck();

@@ -6,7 +6,9 @@
 #include "control/renaming/renaming.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
+#include "hypervisor/backends.h"
 #include "migration/ownership/record.h"
+#include "qemu/settings/levels.h"
 
 namespace baton::control {
 namespace {
@@ -18,6 +20,8 @@ constexpr int kEarlierRunsKept = 16;
 // So that runs' numbers go on rising after a restore.
 constexpr uint64_t kRunsForEachGeneration = 1'000'000'000'000;
 constexpr uint64_t kLargestStepBetweenRuns = 1'000'000'000;
+// systemd cuts the power of a machine whose shutdown has taken this long.
+constexpr Duration kLongestShutdown = 30min;
 
 // A host that keeps trying must not fill the log.
 constexpr Duration kNoteRefusalEvery = 1s;
@@ -41,6 +45,25 @@ bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, R
   // A VM that moved to a host with no controller could confirm none of its guest's writes. The source will ask again.
   return change.kind() == cluster::Change::ARM &&
          context.fleet.unreachable_hosts().contains(record.attempt().destination());
+}
+
+// Nothing tells a late answer to a drain's order from a guest that switches itself off, except how late it is.
+bool has_switched_itself_off(const cluster::VmRecord& record, const cluster::Change& change, const Context& context) {
+  const bool is_off = change.kind() == cluster::Change::POWERED_OFF || change.guest_powered_off();
+  const bool was_left_running = record.power() == cluster::VmRecord::ON && record.running_run() != 0;
+  if (!is_off || !was_left_running || !migration::is_asked_to_shut_down(record)) return false;
+  return std::ranges::none_of(context.fleet.migrations_of_vm(record.name()), [&](const std::string& name) {
+    const cluster::MigrationRecord& order = context.fleet.migration(name)->record;
+    return order.ends_epoch() != 0 &&
+           (!is_finished(order.migration()) || context.clock.since(order.finished().cluster_ms()) < kLongestShutdown);
+  });
+}
+
+// The host's QEMU may be upgraded while the guest runs, so this cannot be worked out later.
+void note_levels_of_boot(cluster::VmRecord& record, const Host& host) {
+  if (hypervisor::is_real_guest(record.spec()) &&
+      std::ranges::count(host.spec().features(), qemu::kMakesLongQueues) > 0)
+    (*record.mutable_arrival_levels()->mutable_needed())[qemu::kLoadsLongQueues] = 1;
 }
 
 bool ends_shutdown(const cluster::VmRecord& record, const cluster::Change& change) {
@@ -217,6 +240,7 @@ bool HostWrites::could_soon_hand_over(const cluster::VmRecord& record, const clu
 // A VM that has died on a cordoned host had better start elsewhere, than start there and have to move. Not so one that
 // has a migration, which would then be reported completed though the VM had only been recovered.
 bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const {
+  if (has_switched_itself_off(record, change, context_)) migration::withdraw_restart(record);
   if (ends_shutdown(record, change) && context_.fleet.vm(record.name()) && next_owner_(record) &&
       migration::finish_shutdown(record, author.host, author.run, change))
     return true;
@@ -231,7 +255,9 @@ bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cl
                             : migration::decline_restart(record, author.host, author.run, change, why);
     if (leaves) return true;
   }
-  return migration::apply_change(record, author.host, author.run, change);
+  if (!migration::apply_change(record, author.host, author.run, change)) return false;
+  if (vm) note_levels_of_boot(record, *context_.fleet.host(author.host.value));
+  return true;
 }
 
 void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome) {

@@ -15,7 +15,8 @@ namespace {
 constexpr int kOldestMajorVersion = 10;
 
 std::string checked_version(const nlohmann::json& version) {
-  std::string release = version.at("major").dump() + "." + version.at("minor").dump();
+  std::string release =
+      version.at("major").dump() + "." + version.at("minor").dump() + "." + version.at("micro").dump();
   if (version.at("major") >= kOldestMajorVersion) return release;
   throw std::runtime_error("this host has QEMU " + release + "; install version " +
                            std::to_string(kOldestMajorVersion) + " or later");

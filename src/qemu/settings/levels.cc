@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <array>
+#include <sstream>
 #include <vector>
 
 #include "qemu/settings/nics.h"
@@ -18,10 +20,28 @@ std::string describe(const std::string& name, uint32_t level) {
   if (name.starts_with(kMtuOf)) return fmt::format("an MTU of {} on bridge {}", level, name.substr(kMtuOf.size()));
   if (name.starts_with(kHasBridge)) return "bridge " + name.substr(kHasBridge.size());
   if (name.starts_with(kVlansOn)) return "VLAN filtering on bridge " + name.substr(kVlansOn.size());
+  if (name == kLoadsLongQueues) return "a QEMU that loads the virtio queues of 10.0.13 (11.1 does not)";
   return "the UDP segmentation offload of Linux 6.2";
 }
 
+using Version = std::array<int, 3>;
+
+Version parse_version(const std::string& text) {
+  Version version{};
+  char dot = 0;
+  std::istringstream(text) >> version[0] >> dot >> version[1] >> dot >> version[2];
+  return version;
+}
+
 }  // namespace
+
+bool makes_long_queues(const std::string& version) {
+  return parse_version(version) >= Version{10, 0, 13} && parse_version(version) < Version{10, 1, 0};
+}
+
+bool loads_long_queues(const std::string& version) {
+  return parse_version(version) < Version{11, 1, 0};
+}
 
 std::string bridge_level(const std::string& bridge) {
   return std::string(kHasBridge) + bridge;
@@ -55,6 +75,7 @@ Levels levels_needed_by(const v1::VmSpec& spec, const Levels& of_host, const Arr
     const Levels& least = is_as_on_arrival && arrival.needed.contains(name) ? arrival.needed : of_host;
     needed[name] = std::min(least.at(name), of_host.at(name));
   };
+  if (const auto queues = arrival.needed.find(kLoadsLongQueues); queues != arrival.needed.end()) needed.insert(*queues);
   for (const v1::QemuNic& nic : spec.qemu().nics()) {
     needed[bridge_level(nic.bridge())] = 1;
     add(mtu_level(nic.bridge()));

@@ -13,6 +13,11 @@ using Levels = std::map<std::string, uint32_t>;
 
 // 1 if the kernel's taps have that offload. A guest that has accepted it does not load without it.
 inline constexpr const char* kUdpSegmentation = "udp-segmentation";
+// QEMU 10.0.13 and later 10.0 give every virtio queue 1,024 entries, and such a host has this feature. A guest keeps
+// its queues until it boots again.
+inline constexpr const char* kMakesLongQueues = "virtio:long-queues";
+// 0 from QEMU 11.1, which refuses to load those. Other hosts do not state it.
+inline constexpr const char* kLoadsLongQueues = "long-virtio-queues";
 // 1 while that bridge exists; and the MTU that it has, or had last.
 std::string bridge_level(const std::string& bridge);
 std::string mtu_level(const std::string& bridge);
@@ -21,11 +26,16 @@ std::string vlan_level(const std::string& bridge);
 
 Levels to_levels(const google::protobuf::Map<std::string, uint32_t>& levels);
 
-// What a guest needed as it moved to its present host, and what that had then. Both are empty if it booted there.
+// What a guest needed as it moved to its present host, and what that had then. If it booted there, only what its
+// boot has made it need.
 struct Arrival {
   Levels needed;
   Levels offered;
 };
+
+// Both take a version of QEMU, such as "10.0.13".
+bool makes_long_queues(const std::string& version);
+bool loads_long_queues(const std::string& version);
 
 Levels levels_needed_to_boot(const v1::VmSpec& spec);
 // Those, and those of its present host's levels that the guest can use. It does not come to need more merely by moving

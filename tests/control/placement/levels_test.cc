@@ -41,6 +41,43 @@ TEST_F(LevelsTest, ADrainPassesOverBridgesWithASmallerMtu) {
   EXPECT_EQ(record("vm").owner(), "d");
 }
 
+// "stable" has QEMU 10.0.13, "old" has 10.0.2, and "new" has 11.1.
+class VirtioQueuesTest : public LevelsTest {
+ protected:
+  VirtioQueuesTest() {
+    for (const char* name : {"old", "stable"}) add_qemu_host(name, {});
+    add_qemu_host("new", {{"long-virtio-queues", 0}});
+    install_stable_qemu("stable");
+  }
+
+  void install_stable_qemu(const std::string& name) {
+    host(name).spec.add_features("virtio:long-queues");
+    host(name).restart();
+    wait(1s);
+  }
+  void move_to(const std::string& name) {
+    migrate("vm", "destination: '" + name + "'");
+    complete_all();
+    ASSERT_EQ(record("vm").owner(), name);
+  }
+};
+
+TEST_F(VirtioQueuesTest, AGuestThatBootedWithLongOnesIsRefusedWhereverItHasBeenSince) {
+  add_guest("stable");
+  EXPECT_THAT(refusal_to_move_to("new"), HasSubstr("host new lacks a QEMU that loads the virtio queues of 10.0.13"));
+  const v1::Drain dry_run = call(&Api::start_drain, "selector { hosts: ['old', 'stable'] } dry_run: true").value();
+  ASSERT_EQ(dry_run.blockers_size(), 1);
+  EXPECT_THAT(dry_run.blockers(0).failure().detail(), HasSubstr("virtio queues of 10.0.13"));
+  move_to("old");
+  EXPECT_THAT(refusal_to_move_to("new"), HasSubstr("virtio queues"));
+}
+
+TEST_F(VirtioQueuesTest, AnotherGuestGetsNoneByAnUpgradeOfItsHostOrByAMove) {
+  add_guest("old");
+  install_stable_qemu("old");
+  for (const char* name : {"stable", "new"}) move_to(name);
+}
+
 TEST_F(LevelsTest, ARefusalNamesOnlyWhatNoHostHasAndEndsOnceOneHasIt) {
   add_qemu_host("a", {{"mtu:br0", 9000}});
   add_qemu_host("b", {{"mtu:br0", 1500}});

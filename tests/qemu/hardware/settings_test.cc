@@ -5,6 +5,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "qemu/settings/identity.h"
+#include "qemu/settings/levels.h"
 
 namespace baton::qemu {
 namespace {
@@ -76,6 +77,13 @@ TEST(HardwareSettings, NoTextBecomesAnOptionOfQemus) {
 TEST(HardwareSettings, AUuidFollowsFromTheNameAlikeInEveryVersion) {
   EXPECT_EQ(uuid_of(VmName{"db"}, spec_with("hardware_version: 1").qemu()), "ee58d507-a8fe-8b2f-8147-36afa73f9fe9");
   EXPECT_EQ(uuid_of(VmName{"db"}, spec_with("").qemu()), "");
+}
+
+TEST(VirtioQueues, FollowFromQemusVersion) {
+  for (const char* version : {"10.0.13", "10.0.100"}) EXPECT_TRUE(makes_long_queues(version)) << version;
+  for (const char* version : {"10.0.2", "11.1.14"}) EXPECT_FALSE(makes_long_queues(version)) << version;
+  for (const char* version : {"10.0.2", "10.0.13", "10.2.0"}) EXPECT_TRUE(loads_long_queues(version)) << version;
+  for (const char* version : {"11.1.0", "12.0.0"}) EXPECT_FALSE(loads_long_queues(version)) << version;
 }
 
 }  // namespace

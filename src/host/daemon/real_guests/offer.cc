@@ -30,6 +30,8 @@ void RealGuests::offer(const std::filesystem::path& storage_dir, v1::HostSpec& s
   log::info("this host runs real guests", {{"how", describe(abilities)}});
   levels = NetworkLevels{bridges};
   abilities.features.merge(levels.features());
+  if (qemu::makes_long_queues(abilities.version)) abilities.features.insert(qemu::kMakesLongQueues);
+  if (!qemu::loads_long_queues(abilities.version)) (*spec.mutable_levels())[qemu::kLoadsLongQueues] = 0;
 
   spec.add_backends(hypervisor::kQemuBackend);
   spec.mutable_features()->Assign(abilities.features.begin(), abilities.features.end());
