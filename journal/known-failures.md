@@ -67,15 +67,17 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | An operator can have credentials sent to any address | Open; no fix built | [Credentials](bugs/credentials-go-to-any-address.md) |
 | Floods; refused calls are not audited; no encryption at rest; open metrics | Refusals are logged. The rest is open, with no test and no fix tried | [Refusals](bugs/refused-calls-leave-no-trace.md) |
 | **Wrong answers** | | |
-| A VM lands on a cordoned host | Open; two fixes were undone | [The attempts](bugs/late-attempt-lands-on-a-cordoned-host.md) |
+| A VM lands on a cordoned host | Fixed; the migration may fail instead | [The attempts](bugs/late-attempt-lands-on-a-cordoned-host.md) |
 | Notice is short on a host that joins later | Fixed | [Notice](bugs/notice-is-short-on-a-host-that-joins-later.md) |
 | A group is together unseen; an adopted VM has no policy | Fixed | [Groups](bugs/group-stays-together.md), [policies](bugs/adopted-vm-loses-its-policy.md) |
 | An overloaded planner says that a drain waits for room | Fixed | `tests/control/drain_test.cc` |
 | On a slow link, a script's command is refused for its last | Impossible | [Nothing divides a round trip](saying-no.md) |
 | A dry run fails where the drain would finish | Impossible for arriving VMs; open at the limit of packing | [Two cases that look alike](bugs/dry-run-fails-where-the-drain-would-finish.md) |
+| A dry run passes a guest whose sync failed, or counts on hosts that it has not tested | Fixed | [One question](bugs/dry-run-asks-less-than-the-drain.md) |
+| A guest that ignored a shutdown is started again long after | Fixed; within 30 minutes it cannot be told from a late answer | [A limit](bugs/ignored-shutdown-is-never-forgotten.md) |
 | Caps are exceeded | Fixed for hosts that make room; impossible for paused VMs; fixed for a rack's hosts with no controller | [Making room](bugs/hosts-that-make-room-exceed-a-drains-cap.md), and [the rest](bugs/host-with-no-controller-exceeds-a-cap.md) |
 | A restore loses an outcome or a cancel, or gives a name twice | Impossible | They are changes since the backup |
-| `vm recover` boots a guest that was stopped while its host was away | Open; no fix built | [Only the owner writes that stop down](bugs/recover-reads-only-the-newest-claim.md) |
+| `vm recover` boots a guest that was stopped while its host was away | Fixed once a host has heard of the stop; otherwise impossible | [Any owner writes it down](bugs/recover-reads-only-the-newest-claim.md) |
 | A failure's reason is an earlier destination's; a pause has no figure | The text now says so; the rest is open, with no test | [Failures](bugs/failure-is-an-earlier-destinations.md) |
 | Equal destinations are taken for slow | Fixed for uneven windows. Open, and rare, for [other causes](leaving-a-destination.md) | [Redirections](bugs/equal-destinations-are-taken-for-slow.md) |
 | A fault uses a throttle up, and the guest is blamed | Mostly fixed. A late fault still fails that one migration, and a drain tries again | [throttle-evidence](throttle-evidence.md) |

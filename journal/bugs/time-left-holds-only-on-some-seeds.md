@@ -22,6 +22,9 @@ The others reach 1.32 late in the drain, when two hosts share the uplink at 0.56
 | 1.25 | 1.25 | None | A fifth too short, or withheld in 19% of views |
 | 1.25 | The geometric mean of the times at 1.1 and 1.5 | None | Withheld in 16% |
 
-Both only move the error to the other case, so neither was kept. What is left to try is to remember whether a host's rate rose when another finished.
+Both only move the error to the other case, so neither was kept.
+
+To remember whether a host's rate rose when another finished was worked through on paper, and not built. Three hosts behind an uplink of one link, and behind one of two links, both go from thirds to halves of a
+constant total. The last host then gets all of it in one case and half in the other. What is left to try is the sources' own word on what limits them, which they already report.
 
 **Test.** Those four of `SharedNetwork`, with their seeds unchanged. `TheTimeLeftHoldsBehindANarrowUplinkOnEverySeed` looks for a seed that is left, and is expected to fail.
