@@ -186,7 +186,7 @@ TEST_F(LargeFleetsStorage, ADryRunFailsIfTheOnlyRoomIsOnHostsThatHaveLostIt) {
   const v1::Drain drain = dry_run();
   ASSERT_EQ(drain.blockers_size(), 1);
   EXPECT_THAT(drain.blockers(0).failure().detail(), testing::HasSubstr("has trouble with the shared storage"));
-  const auto rollout = call(&Api::start_rollout, kHostA + "limits { max_hosts: 1 } dry_run: true");
+  const auto rollout = call(&Api::start_rollout, kHostA + "name: 'r' limits { max_hosts: 1 } dry_run: true");
   EXPECT_EQ(rollout.value().counts().blocked(), 1);
 }
 
