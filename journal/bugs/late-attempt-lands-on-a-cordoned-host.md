@@ -17,6 +17,7 @@ in all three checkers. It also costs the guest a second pause, and bends the pro
 **Fix.** One of the three had to give, so we went by the promises. A cordoned host gets no new VM, and promise 3 allows a migration to be refused. A cordon may be for failing memory,
 while a VM whose migration fails is where it was. So the attempt is always turned back. A default deadline grows with the next copy. If an operator's leaves no time, the migration fails
 at once and names the cordon. It must not fail as `deadline`, as in the first try: two of those block a VM in a drain, or have it restarted.
+At first it made no estimate while a device was at its first load, and so tried again in vain; the script showed that. The bytes left give a lower bound even then. A retry that fits that bound can still miss its deadline.
 
 **Cost.** A copy that was nearly done is thrown away, and a migration with a tight `--deadline` fails where it used to land. A VM that is already paused still lands.
 

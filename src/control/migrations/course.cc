@@ -433,15 +433,11 @@ class Steering {
                          "check that host and its network");
   }
 
-  // How long another attempt would take, going by this one. Nothing is known while a device is at its first load.
+  // The least that another attempt would take, going by this one. A device that is still loading may add to it.
   std::optional<Duration> time_for_a_retry() {
     const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
-    const Rate rate = reports_.link_rate(vm_.owner());
-    const auto is_at_first_load = [](const v1::DeviceProgress& device) {
-      return device.loading_for_us() > 0 && device.load_us() == 0;
-    };
+    const Rate rate = lower(reports_.link_rate(vm_.owner()), fleet_.host_cap(*fleet_.host(vm_.owner())));
     if (progress.attempt() != vm_.attempt().number() || progress.total_bytes() == 0 || !rate.known()) return {};
-    if (std::ranges::any_of(progress.devices(), is_at_first_load)) return {};
     // One that has only waited for its source's link has lost nothing.
     const Duration spent = progress.tally().sent_bytes() == 0 ? Duration{} : age();
     return spent + rate.time_for(Bytes{progress.left_bytes()});
