@@ -1,6 +1,7 @@
 """The command line of scripts/workload."""
 
 import argparse
+import gc
 import os
 import shutil
 import subprocess
@@ -83,6 +84,7 @@ def _clear(out):
 def main():
     arguments = _arguments()
     plan = Plan(load(arguments.file, arguments.seed, arguments.set))
+    gc.freeze()  # A collection that walked a million VMs would hold up a fault, or the sight of a drain's end.
     # The runner starts programs while gRPC's threads run, and none of them uses its gRPC.
     os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
     if plan.real_guests and (arguments.share is not None or arguments.merge):

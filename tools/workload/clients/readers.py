@@ -5,6 +5,7 @@ shows in every call that it holds up. With `api_max_age_ms`, every other client 
 """
 
 import asyncio
+import gc
 import itertools
 import math
 import random
@@ -94,6 +95,7 @@ async def _client(finishing, apis, calls, history, due, hedge_s):
 async def _main(finishing, clients, vms, seed, endpoints, credentials, history_path, hedge_s, max_age_ms):
     history = History(history_path)
     popularity = list(itertools.accumulate(zipf_weights(len(vms), 1)))
+    gc.freeze()  # A collection that walked a million VMs would count as the service's delay.
     async with asyncio.TaskGroup() as tasks:
         for number in clients:
             draws = random.Random(f"{seed} api client {number}")
