@@ -1,6 +1,6 @@
 """The workload's `api_clients`: each makes 10 get and list calls a second on its own connections, Zipf over VMs.
 
-A call is sent when it is due, whether or not the last has been answered, and its time counts from then. So a stall
+A call is sent when it is due, unless ten are still unanswered, and its time counts from then in any case. So a stall
 shows in every call that it holds up. With `api_max_age_ms`, every other client takes answers that are up to so old.
 """
 
@@ -8,6 +8,7 @@ import asyncio
 import gc
 import itertools
 import math
+import os
 import random
 import time
 
@@ -19,6 +20,9 @@ from .api import Api, Refused
 
 _CALLS_S = 10
 _CLIENTS_PER_WORKER = 15
+# Of one client, to one cell. With no limit, an outage leaves a process so many calls to repeat that each runs out of
+# time before its answer is read, and the client never recovers (journal/a-zone-in-cells.md).
+_CALLS_AT_ONCE = 10
 
 
 async def start(fleet):
@@ -65,11 +69,13 @@ def _calls(draws, vms, popularity):
 
 async def _client(finishing, apis, calls, history, due, hedge_s):
     answered = {cell: [] for cell in apis}
+    turns = {cell: asyncio.Semaphore(_CALLS_AT_ONCE) for cell in apis}
 
     async def call(cell, asked, due):
         api, (method, request) = apis[cell], asked
         try:
-            await (api.read(method, request, hedge_s, timeout_s=1) if hedge_s else api.call(method, request, 1))
+            async with turns[cell]:
+                await (api.read(method, request, hedge_s, timeout_s=1) if hedge_s else api.call(method, request, 1))
             answered[cell].append((round(due, 3), round((time.monotonic() - due) * 1000, 2)))
         except Refused as refusal:
             history.record("trouble", what=f"an API client's {refusal}")
@@ -89,7 +95,6 @@ async def _client(finishing, apis, calls, history, due, hedge_s):
             recent=bool(api.headers),
             cell=cell,
         )
-        await api.close()
 
 
 async def _main(finishing, clients, vms, seed, endpoints, credentials, history_path, hedge_s, max_age_ms):
@@ -103,6 +108,7 @@ async def _main(finishing, clients, vms, seed, endpoints, credentials, history_p
             apis = {cell: Api(each, credentials, first=number, max_age_ms=age_ms) for cell, each in endpoints}
             first_due = time.monotonic() + draws.random() / _CALLS_S
             tasks.create_task(_client(finishing, apis, _calls(draws, vms, popularity), history, first_due, hedge_s))
+    os._exit(0)  # All is recorded, and a process that shuts gRPC down after an outage sometimes never ends.
 
 
 if __name__ == "__main__":
