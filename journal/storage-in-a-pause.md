@@ -96,6 +96,24 @@ Counted at the mounts, with the images on them too, for one idle guest with a ke
 That follows from the file. Once 24 guests each have a request waiting, every request takes 24 / 500 s + 10 ms = 58 ms, and a claim needs at least a link and then a sync. So no pause there can be under 116 ms while claims stay in it.
 To move them all, Baton would have to keep to the 20 requests a second that the guests leave. It would admit guests by the storage's spare rate, as it does by links'. That was not built.
 
+## Backing off does not help
+
+The eight hosts' timings ask for about 35 requests a second of the saturated server, where the guests leave 20. So the next idea was that a host rests longer while its claims are slow.
+It was tried in a queueing model of the workload, not on the programs: 24 writers, the requests of each move as counted above, and the rule for when a claim fits. Eight seeds, of 24 guests each.
+
+| Rest between two timings | Seeds in which all moved | Pauses over 300 ms |
+| --- | --- | --- |
+| As now: three times the call, and at most 4 s | 5 | 132 of 162 |
+| Twenty times a slow call, and at most 16 s | 8 | 106 of 192 |
+| Doubled after each slow call, to at most 8 s | 8 | 179 of 192 |
+| As now, with no copy of the kernel and initrd | 8 | 152 of 192 |
+
+The model overruns far more often than the programs do, since it has no turns and no watchdog. But it shows why more guests move: a longer rest keeps one lucky timing for longer, and every waiting guest then pauses on it.
+That trades a refusal for an overrun, so it was not built.
+
+In the model of the file server a claim is four requests in a row: the lookup of the new name, the link, a lookup after it, and the sync, beside which the floor is read. The guest's own write or flush comes before them.
+Five requests of 58 ms, and the 35 ms of any pause, do not fit 300 ms. The kernel makes both lookups, and the sync and the floor are what make the claim safe.
+
 ## What is left
 
 The queue is each host's own. Many hosts that saturate one server still lengthen each other's claims, and only the timing before a pause then holds a guest back.
