@@ -67,3 +67,10 @@ too cautious would otherwise restart VMs that could have moved.
   shut down again. The write now waits for them, unless too few are up. Handing over at once was the other option, but the VM would stay down for as long as they were away.
 - A VM that was handed to a host that had just died stayed down until a fence. A host that has taken no epoch has started nothing, so the planner takes the VM back.
   A store that lost that write would show the same record, so this holds only within the timeline in which the migration began.
+
+## A device that regrows many times faster than it loads
+
+In the simulator, with a load of 600 ms and a longest pause of 10 s, a device that regrows every 200 ms moves. One that regrows every 100, 50 or 20 ms ends as `stalled`, and is never paused.
+
+The source sends each batch as it comes, and the destination must load them all in order. So the wait in the pause grows by a load for each regrowth, and once it no longer fits it never will.
+At 200 ms the pause began only after ten regrowths, or 2 s, and took 4.8 s. Twenty regrowths in those 2 s already leave about 10 s of loads.

@@ -1,5 +1,6 @@
 // VMs that cannot move live leave their hosts in a long pause or by a restart, if their owners allow that.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <thread>
 
@@ -134,6 +135,17 @@ TEST(LongPause, AsksALegacyDestinationOnlyOnceNoDeviceCanRegrow) {
   drained.start();
   EXPECT_EQ(drained.finish().vms_paused_long(), 1);
   EXPECT_EQ(drained.last().attempts(), 1);
+}
+
+// Expected to fail: by the time that it could pause, too many batches wait to be loaded (journal/last-resorts.md).
+TEST(LongPause, MovesAVmWhoseDeviceRegrowsManyTimesFasterThanItLoads) {
+  Drained drained(R"(
+    devices { count: 1 model: 'a1' initial_bytes: 65536 can_regrow: true behaviour { load_ms: 600
+      regrow { bytes: 4096 on: TIMER chance: 1 every_ms: 100 device_driven: true } } })",
+                  kPause);
+  drained.start();
+  const v1::Drain drain = drained.finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drain.vms_paused_long(), 1), "vms_paused_long");
 }
 
 TEST(LongPause, SendsNoRoundThatCannotShortenIt) {
