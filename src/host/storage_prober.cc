@@ -80,6 +80,8 @@ void StorageProber::go_on(const cluster::StorageProbe& question, const std::stri
 void StorageProber::on_inspected(const VmName& vm, const vm::Event& event) {
   auto awaited = inspecting_.extract(vm.value);
   if (!awaited) return;
+  awaited.mapped().first.set_vfio_stop_us(event.vfio_stop_us());
+  awaited.mapped().first.set_vfio_start_us(event.vfio_start_us());
   if (!event.inspected().empty()) {
     v1::Failure& blocker = *awaited.mapped().first.mutable_blocker();
     blocker.set_reason(v1::REASON_VM_BLOCKED);

@@ -178,6 +178,8 @@ void VmLoop::answer_inspection() {
   vm::Event event;
   event.set_inspected(result->remedy.empty() ? "" : result->trouble);
   event.set_remedy(result->remedy);
+  event.set_vfio_stop_us(to_us(machine_->bank().least_time_to_stop()));
+  event.set_vfio_start_us(to_us(machine_->bank().time_to_start()));
   agent_.tell(event);
 }
 

@@ -94,14 +94,15 @@ class BlockerList {
 };
 
 // With no state left to send. Its source refuses it by the same figures, or by longer ones that it has measured.
-Duration least_pause_of(const Vm& vm) {
+Duration least_pause_of(const Vm& vm, const Reports& reports) {
   const v1::VmSpec& spec = vm.record.spec();
   Duration stop = hypervisor::stop_time(spec);
   Duration resume = hypervisor::resume_time(spec);
   if (hypervisor::is_real_guest(spec)) {
     const bool emulated = std::ranges::count(vm.owner->spec().features(), qemu::kEmulation) > 0;
-    stop = std::max(stop, qemu::time_to_load(spec.qemu(), emulated));
-    resume = std::max(resume, qemu::time_to_start_queues(spec.qemu()));
+    const Reports::VfioTimes vfio = reports.vfio_times_of(vm);
+    stop = std::max(stop, qemu::time_to_load(spec.qemu(), emulated) + vfio.stop);
+    resume = std::max(resume, qemu::time_to_start_queues(spec.qemu()) + vfio.start);
   }
   const Duration pause = stop + resume > 0s ? stop + resume + migration::Situation::kWakeUps : 0s;
   // They are told to quiesce, to stop and to run.
@@ -127,7 +128,7 @@ std::optional<v1::Failure> foreseen_failure(const Vm& vm, const v1::Settings& se
     if (blocker.effect != Blocker::kDelays) return std::move(blocker.failure);
   }
   const Duration budget = std::min(from_ms(settings.pause_budget_ms()), migration::guest_allowance(settings));
-  const Duration pause = least_pause_of(vm);
+  const Duration pause = least_pause_of(vm, reports);
   if (has_no_process(vm.record) || migration::fits_budget(pause, budget)) return std::nullopt;
   return failure_of(v1::REASON_PAUSE_BUDGET,
                     fmt::format("its devices take {} to stop and resume, and the budget is {}, less a fifth to spare",

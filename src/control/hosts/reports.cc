@@ -252,8 +252,9 @@ const v1::Halt* Reports::halt_of(const Vm& vm) const {
   return warning->epoch == vm.record.epoch() && !warning_on(vm).empty() ? &warning->halt : nullptr;
 }
 
-void Reports::on_inspection(const Vm& vm, v1::Failure defect) {
+void Reports::on_inspection(const Vm& vm, v1::Failure defect, VfioTimes vfio_times) {
   OfVm& report = vms_[vm.name];
+  report.vfio_times = vfio_times;
   report.defect = std::move(defect);
   report.inspected_epoch = vm.record.epoch();
   report.inspected_at = context_.now();
@@ -269,6 +270,11 @@ const v1::Failure* Reports::defect_of(const Vm& vm) const {
   const bool stands =
       report.inspected_epoch == vm.record.epoch() && context_.now() < report.inspected_at + kInspectionLasts;
   return stands && report.defect.reason() != v1::REASON_NONE ? &report.defect : storage_trouble_of(vm.owner->name);
+}
+
+Reports::VfioTimes Reports::vfio_times_of(const Vm& vm) const {
+  const OfVm& report = of_vm(vm.name);
+  return report.inspected_epoch == vm.record.epoch() ? report.vfio_times : VfioTimes{};
 }
 
 const v1::Failure* Reports::storage_trouble_of(const std::string& host) const {

@@ -37,6 +37,11 @@ class Reports : public Fleet::Listener {
     cluster::Inventory inventory;
     HostClock clock;
   };
+  // The least that a guest's VFIO devices add to its pause. Only its process can time them.
+  struct VfioTimes {
+    Duration stop{};
+    Duration start{};
+  };
   struct OfVm {
     std::string started_from;
     // That of the process which began so.
@@ -44,6 +49,7 @@ class Reports : public Fleet::Listener {
     std::string trouble;
     // What the last inspection found, if anything; and in which epoch, and when.
     v1::Failure defect;
+    VfioTimes vfio_times;
     uint64_t inspected_epoch = 0;
     Time inspected_at;
   };
@@ -62,7 +68,7 @@ class Reports : public Fleet::Listener {
   bool on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat);
   void on_agent_refused(const cluster::RefusedAgent& agent);
   // See inspections.h. `defect` is empty if nothing is wrong.
-  void on_inspection(const Vm& vm, v1::Failure defect);
+  void on_inspection(const Vm& vm, v1::Failure defect, VfioTimes vfio_times);
   void on_storage_inspection(const std::string& host, v1::Failure trouble);
   // This controller has become the planner.
   void on_planning_begun();
@@ -96,6 +102,8 @@ class Reports : public Fleet::Listener {
   const v1::Halt* halt_of(const Vm& vm) const;
   // Null unless an inspection of its present process, or of its owner's storage, has just found one.
   const v1::Failure* defect_of(const Vm& vm) const;
+  // 0 unless its present process has been inspected.
+  VfioTimes vfio_times_of(const Vm& vm) const;
   // Null unless an inspection has just found some.
   const v1::Failure* storage_trouble_of(const std::string& host) const;
   Names hosts_with_storage_trouble() const;

@@ -102,7 +102,8 @@ void Inspections::take(const Question& question) {
   }
   const Vm* vm = context_.fleet.vm(question.vm);
   if (!question.probe->answered || !vm || vm->owner->name != question.host) return;
-  reports_.on_inspection(*vm, blames_vm ? answer.blocker() : trouble_with_storage(question.host, answer.error()));
+  reports_.on_inspection(*vm, blames_vm ? answer.blocker() : trouble_with_storage(question.host, answer.error()),
+                         {from_us(answer.vfio_stop_us()), from_us(answer.vfio_start_us())});
 }
 
 }  // namespace baton::control

@@ -120,6 +120,22 @@ TEST_F(VfioTest, ADryRunAMigrationAndADrainAllRefuseAGuestWhoseDevicesCannotMove
   EXPECT_EQ(record("vm").last_attempt(), record("vm").first_epoch());
 }
 
+TEST_F(VfioTest, ADryRunFailsAGuestWhoseDevicesTakeTooLongToStop) {
+  for (const char* name : {"a", "b"})
+    add_qemu_host(name, "name: 'gpu' count: 1 migration { stop_copy: true mediated: true }");
+  ASSERT_EQ(create("vm", gpus(1), "a"), "");
+  const auto dry_run = [&](const std::string& settings) {
+    return call(&Api::start_drain, "selector { hosts: 'a' } dry_run: true " + settings).value();
+  };
+  EXPECT_THAT(dry_run("").blockers(), IsEmpty());
+
+  host("a").vfio_stop_time = 400ms;
+  const v1::Drain refused = dry_run("");
+  ASSERT_EQ(refused.blockers_size(), 1);
+  EXPECT_EQ(refused.blockers(0).failure().reason(), v1::REASON_PAUSE_BUDGET);
+  EXPECT_THAT(dry_run("settings { pause_budget_ms: 1000 }").blockers(), IsEmpty());
+}
+
 TEST_F(VfioTest, AStoppedGuestKeepsItsDevicesAndMovesToAHostThatHasEnough) {
   add_qemu_host("a", "name: 'gpu' count: 2 tag: 'one'");
   add_qemu_host("few", "name: 'gpu' count: 1 tag: 'one'");

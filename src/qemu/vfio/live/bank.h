@@ -56,6 +56,7 @@ class Bank {
 
   // What they add to a pause until the destination has them stopped, and then to start them there; and to undo one.
   Duration time_to_stop() const;
+  Duration least_time_to_stop() const { return 3 * time_to_change(); }
   Duration time_to_start() const { return 2 * time_to_change(); }
   Duration time_to_undo() const;
   // One slow pause must not count against every later migration.
