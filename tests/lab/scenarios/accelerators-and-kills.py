@@ -63,7 +63,10 @@ def trial(guest: AcceleratedGuest, phase: str, end: str, victim: str) -> None:
     has_restarted = guest.restarts() > restarts
     say(f"{phase}, the {end}'s {victim}:", "restarted;" if has_restarted else "intact;", end_of(guest))
     assert not has_restarted or may_lose_state(phase, end, victim)
-    guest.check_as_new() if has_restarted else guest.check()
+    if has_restarted:
+        guest.check_as_new()
+    else:
+        assert not any(status["loaded_in_pause"] for status in guest.check())
     if has_restarted and guest.host == "host-0":
         guest.boot_on_qemu_11()
 

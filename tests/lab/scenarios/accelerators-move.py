@@ -34,7 +34,11 @@ def go_round(name: str, devices: int, moves: int) -> None:
             moment, (setting, value, undoes_a_pause) = list(MOMENTS.items())[move % len(MOMENTS)]
             guest.steer(**{setting: {-move % devices: value}})
             migration = guest.move(next_host(guest.host))
-            say(name, f"{move + 1}, regrowing {moment}:", summary_of(migration))
+            say(
+                name,
+                f"{move + 1}, regrowing {moment}:",
+                f"{summary_of(migration)}; loaded at {guest.loads_ended_ms} ms",
+            )
             counts = migration["tally"]
             if migration["attempts"] > 1:
                 repeated.append(migration["name"])

@@ -37,7 +37,8 @@ def without_precopy() -> None:
         for host in ("host-0", "host-2"):
             say(summary_of(migration := guest.migrate(host)))
             assert migration["state"] == "COMPLETED"
-            guest.check()
+            # The other scenarios rest on the devices' noticing such a load.
+            assert all(status["loaded_in_pause"] for status in guest.check())
         # All of its state loads in the pause, so only the watchdog can find that too slow.
         set_everywhere(load_ms=8000)
         stays(guest, "REASON_PAUSE_BUDGET", "", "--pause-budget", "4s", "--max-guest-loss", "4s", to="host-1")
@@ -71,6 +72,9 @@ def slow_to_stop() -> None:
     offer(8)
     set_everywhere(transition_ms=500)
     with an_accelerated_guest("slow", 8) as guest:
+        baton("drain", guest.host, "--dry-run", "--pause-budget", "10s")
+        rehearsal = baton("drain", guest.host, "--dry-run", "--pause-budget", "2s", check=False)
+        assert rehearsal.returncode == 1 and "to stop" in rehearsal.stdout, rehearsal.stdout
         refused = stays(guest, "REASON_PAUSE_BUDGET", "to stop", "--pause-budget", "2s")
         assert refused.get("tally", {}).get("pauses_undone", 0) == 0
         # One by one, they would take 20 s.

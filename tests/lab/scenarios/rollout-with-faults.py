@@ -1,0 +1,58 @@
+"""A rollout reboots every host under two guests that write. The file server reboots while the first is being copied, and
+the second's host loses its power while that one is. The first is unharmed, and the second boots with all that it had synced."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import REPOSITORY
+from lab.cluster import await_hosts, baton, give_outlets
+from lab.commands import until
+from lab.guests import SLOW, Writer, a_guest, ask, boot_id, show, unharmed
+from lab.machines import HOSTS, SERVER, await_boot, power_off, power_on, reboot
+from lab.machines import boot_id as boot_of
+from lab.scenario import check, gist, say
+
+GUESTS = {26: "host-1", 27: "host-2"}
+
+
+def await_copying(name: str, source: str) -> None:
+    def is_copied() -> bool:
+        return "copying" in baton("migration", "list", "--vm", name).stdout and show("vm", name)["host"] == source
+
+    until(f"{name} is being copied", is_copied, 600)
+
+
+def main() -> None:
+    give_outlets()
+    baton("fencing", "set", "--wait", "20s")
+    boots = {boot_of(host) for host in HOSTS}
+    command = f'{REPOSITORY}/scripts/lab reboot "$BATON_HOST"'
+    with (
+        a_guest(26, GUESTS[26], words="fill=24") as first,
+        a_guest(27, GUESTS[27], words="fill=24") as second,
+        unharmed(26),
+        ThreadPoolExecutor() as pool,
+    ):
+        boot, writer = boot_id(27), Writer(27)
+        writer.await_writes(20)
+        rollout = pool.submit(baton, "rollout", "start", "reboots", *HOSTS, *SLOW, "--exec", command, timeout=900)
+
+        await_copying(first, GUESTS[26])
+        reboot(SERVER)
+        say("the server is back")
+
+        await_copying(second, GUESTS[27])
+        assert not writer.errors, writer.errors[:3]
+        power_off(GUESTS[27])
+        say(GUESTS[27], "has lost its power, after", writer.count, "writes")
+        until("its guest runs again", lambda: ask(27, "ping", 2), 400)
+        assert boot_id(27) != boot and len(writer.confirmed) >= 19 and not writer.lost(27)
+        power_on(GUESTS[27])
+        await_boot(GUESTS[27])
+
+        say(gist(rollout.result()))
+        await_hosts()
+        assert not writer.lost(27)
+    assert not boots & {boot_of(host) for host in HOSTS}
+
+
+check(main)
