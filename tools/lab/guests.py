@@ -107,6 +107,9 @@ def a_guest(number: int, host: str, *flags: str, words: str = "", disk: str = "q
         raise
     finally:
         has_reset = boot is not None and has_reset_by_itself(name, number, boot)
+        if has_reset:
+            say(f"{name} has been up for {clock(number).uptime_s} s at {time.strftime('%T', time.gmtime())} UTC")
+            say(baton("migration", "show", name, check=False).stdout)
         tally("Baton", baton("migration", "list", "--vm", name).stdout.count(name), has_reset)
         baton("vm", "delete", name, check=False)
         if has_reset:
