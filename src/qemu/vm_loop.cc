@@ -179,6 +179,8 @@ void VmLoop::answer_inspection() {
   event.set_inspected(obstacle ? obstacle->trouble : "");
   event.set_remedy(obstacle ? obstacle->remedy : "");
   event.set_rejected(obstacle && !obstacle->prevents_start);
+  event.set_vfio_stop_us(to_us(machine_->bank().least_time_to_stop()));
+  event.set_vfio_start_us(to_us(machine_->bank().time_to_start()));
   agent_.tell(event);
 }
 
