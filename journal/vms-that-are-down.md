@@ -70,3 +70,12 @@ With `controller_cores=1` there is no result. On that machine, where other work 
 - Recounting a host walks its VMs, so the work still grows with how many one host has. The test of the work failed with all of them on one host, and now has 50 on each.
 - VMs that have room but for their group are each tried whenever room appears.
 - VMs whose start has failed, and stopped guests of fenced hosts, still poll. Placing such a guest rehearses the restart of every VM that is down.
+
+## A planner that spun
+
+The simulator's seed 1430100059 with `--rollouts`, on 92ab9119, never ended. One VM that was down needed another moved aside. A second, of the same priority, kept room that was on its way
+to the host that would take the moved VM, and so overbooked it. The planner's look at the first gave its room back and could not find it again. That freed room, a more urgent VM that fitted nowhere
+had both placed afresh, and the first was told of as news. So the planner looked at it again at once, for as long as the promised room had not come.
+
+The planner now looks 10 ms after such news. That ends this loop and any like it, and delays only a VM that has already lacked room. The two claims still unsettle each other, so the first VM's
+move aside waits until the second's room has come. `DownVmsTest.TwoThatUnsettleEachOtherDoNotKeepThePlannerBusy` is the smallest case that we found.

@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kReviewsInOneTurn = 200;
 constexpr size_t kMostWritesInFlight = 4096;
 constexpr Duration kLookAtReleasedEvery = 100ms;
+// A look at a VM that is down frees its room for a moment, which can itself be news of it.
+constexpr Duration kLookAfterNews = 10ms;
 constexpr Duration kLookAtLimitEvery = 250ms;
 
 // Its deadline is running, or it is down, and nothing moves until the planner has looked at it.
@@ -79,7 +81,7 @@ Planner::Planner(Context& context, const Membership& membership, const Reports& 
       released_alarm_(context.timers, [this] { finish_released_migrations(); }) {
   context.fleet.add_listener(*this);
   recovery_room.on_news = [this](const Vm& vm) {
-    if (!revisits_.contains(vm.name)) review_soon(vm.name);
+    if (membership_.planning() && !revisits_.contains(vm.name)) review_after(vm.name, kLookAfterNews);
   };
 }
 

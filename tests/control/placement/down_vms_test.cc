@@ -96,6 +96,30 @@ TEST_F(DownVmsTest, NoNewVmGetsRoomThatOneOfThemFitsWhateverComesAndGoes) {
   }
 }
 
+// "first" needs "aside" to move to h2, whose room "second" then overbooks. Each look at "first" finds that out, gives
+// its room back, and so has both placed again as they were.
+TEST_F(DownVmsTest, TwoThatUnsettleEachOtherDoNotKeepThePlannerBusy) {
+  add_host("h1", {.memory = 12_MiB});
+  add_host("h2", {.memory = 11_MiB});
+  add_host("h3", {.memory = 9_MiB});
+  add("aside", 2_MiB, "group: 'db'", "h1");
+  add("leaving", 9_MiB, "", "h2");
+  add("urgent", 1_GiB, "priority: 1");
+  add("first", 12_MiB);
+  add("second", 8_MiB, "group: 'db'");
+  wait(3s);
+  host("h2").releases = false;
+  migrate("leaving", "destination: 'h3'");
+  complete("leaving");
+  wait(3s);
+  fence("lost");
+  int events = 0;
+  for (const Time end = queue.now() + 1s; queue.run_one(end);) ASSERT_LT(++events, 2000);
+  host("h2").release_leftovers();
+  wait(1s);
+  EXPECT_EQ(record("second").owner(), "h2");
+}
+
 TEST_F(DownVmsTest, TheirRestartsDoNotHoldUpADrain) {
   for (int i = 0; i < 10 * kMany; ++i) add(fmt::format("vm{}", i), 1_MiB);
   add_host("old", {.slots = 1});
