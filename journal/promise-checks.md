@@ -1,7 +1,7 @@
 # The checks of the promises
 
 Every run of `scripts/check-promises` and `scripts/audit` up to 0.1.0, and how each promise stood then. "Open" and "Now" mean at that time.
-[The checks' page](../tools/promise_check/README.md) has today's state. Two later rounds are at the end: [on 8fa667c](#a-later-round-on-8fa667c), and [on 0.4.0](#a-round-on-040-at-c35d742d).
+[The checks' page](../tools/promise_check/README.md) has today's state. Later rounds are at the end: [on 8fa667c](#a-later-round-on-8fa667c), [on 0.4.0](#a-round-on-040-at-c35d742d), and [with a zone](#a-zone-in-the-recorder-on-92ab9119).
 
 ## The runs
 
@@ -206,3 +206,45 @@ Last resorts are thinly covered: two long pauses and one restart succeeded, and 
 limit so far once a window has been changed, and the new rule judges the rest. The rules on ended processes and reboots accept a restart that the owner allowed.
 
 Not run: `--peak`, `--lopsided`, `--tenants`, and any rollout across cells. No rule looks at compression, shared memory, deleted claims or the storage's mark, other than through guests' data.
+
+## A zone in the recorder, on 92ab9119
+
+**The design.** The recorder's site, faults and rules all assume one cluster. We could have given every name a cell, or run the whole recorder once for each cell. We chose the second:
+each cell is a process with its own namespaces and record, so all 95 older rules judge it, and the zone's rules take what a cell did from that cell's own clients and never from the commands under test.
+The cells then have the same hosts' names, which also shows whether a command mistakes one for another. A worker's command is a connection to its cell, so the record has when it really died.
+
+Four older rules had to allow for a zone. The audit trail's count leaves out the zone's operator. A failed maintenance may cause a failed host's event. A cell's own `max_hosts`
+keeps changing, so the zone's rule judges the sum in its place. A read through `baton-zone` has no token. Each of the nine new rules fails on a doctored record.
+
+**`--mix upgrade` upgraded less than its name said.** Only three agents began as 0.3.0, under new controllers and a new store. Now all 13 nodes do, and are upgraded in the manual's order.
+
+Each seed was new and ran once. The load was 80 to 175 on 32 cores, and nearly half of the machine's time was stolen.
+
+| Run | Seed | Rules that broke |
+| --- | --- | --- |
+| `cells` | 1401001 | 1, 2, 3 and 4 below, and two mistakes of the unfinished recorder |
+| `cells` | 1401002 | 1, 2, 5 |
+| `cells` | 1401004 | 5, 6 |
+| `cells`, three faults at once in each cell | 1401005 | 1, 2, 5, 7 |
+| `upgrade` | 1401003 | It did not start, since 0.3.0 had not been built |
+| `upgrade` | 1401006 | None |
+
+No zone exceeded its limit, every halt that could be judged had spread, and no answer lacked a cell without saying so.
+
+1. `every_pause_fits`, and in two runs `pauses_fit_the_budget`: pauses of up to 479 ms, against 300. Promise 5 assumes that both hosts get processor time.
+2. `a_zones_rollout_maintains_every_host`: one or two hosts were still emptying 240 s after the faults. In the two runs that we traced, `real-0`, which outwrites its link, was refused again and again, with true reasons. The rule and the workload are unchanged.
+3. `a_broken_link_fails_no_easy_migration`: two moves of a real guest missed their deadline, one starved of processor time and one after six undone pauses.
+4. The second of those ended as "time ran out before host-5 accepted the VM", and blamed a sound host for an attempt that had half a second. **A bug, since fixed**: the earlier failure now stands.
+5. `watches_miss_no_ending`: the recorder's own client read too slowly for its watch's deadline. In the four watches that we traced, what it lacked came after all that it had read.
+6. `recent_reads_keep_their_bound`: the recorder joined the pages of one list, and took the whole for a strict read because a later host was called safe to reboot. The record lacks the page's size, so that is
+   the likely cause and not the proven one. Each page is now a read of its own.
+7. **QEMU 10.0.2 aborted a guest with two emulated processors**, 13 s into its first boot, before any migration and with no fault of its host: `iotlb_to_section: Assertion 'section_index < d->map.sections_nb' failed`.
+   That is in the emulator's own TLB. Baton reported the crash and started the guest again. Three rules broke, rightly. It was not repeated.
+
+| The simulator | Seeds, in runs that begin 100,000 apart | Covered | Failures |
+| --- | --- | --- | --- |
+| Ordinary | 21 runs from 1450000001 | 478,936 migrations | None |
+| `--rollouts` | 11 runs from 1430000001 | 221,896 migrations, in the ten that ended | **1430100059 never ended**: [the planner spun](vms-that-are-down.md#a-planner-that-spun). Fixed |
+| `--store-mistakes` | 20 runs from 1410000001 | 10,000 seeds | None |
+
+A core ran about 160 migrations a second, 122 with rollouts, or 3.5 seeds that lose records.
