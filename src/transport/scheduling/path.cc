@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "base/trial.h"
 #include "hypervisor/shape.h"
 
 namespace baton::transport {
@@ -21,7 +22,7 @@ Bytes whole_pages(Bytes bytes) {
 
 // On a long path it is longer, or a share could hardly grow.
 Duration Path::short_queue() const {
-  return kShortQueue * tuning_.slack + idle_trip() / 8;
+  return scaled(tuning_.slack, TRIAL("X_QUEUE", kShortQueue)) + idle_trip() / 8;
 }
 
 Duration Path::planned_trip() const {
