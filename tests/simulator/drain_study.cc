@@ -18,6 +18,9 @@ struct Drawn {
   // Not 0: that far into the floor, the link of a host that is in a migration becomes this many times slower.
   double fault_at = 0;
   double slowdown = 1;
+  // Not 0: all agents are stopped for this part of the time, in spells of about that length.
+  double stopped_part = 0;
+  Duration spell{};
 };
 
 struct Outcome {
@@ -85,6 +88,10 @@ Drawn draw(const std::string& shape, uint64_t seed) {
     drawn.fault_at = dice.number(0.15, 0.8);
     drawn.slowdown = dice.number(5, shape == "slow-source" ? 10 : 60);
   }
+  if (shape == "starved") {
+    drawn.stopped_part = dice.number(0.2, 0.7);
+    drawn.spell = from_seconds(dice.number(0.003, 0.03));
+  }
 
   const double seconds = dice.number(3, 8);
   const size_t each = shape == "devices" ? dice.count(2, 8) : few ? dice.count(1, 3) : dice.count(3, 12);
@@ -132,6 +139,17 @@ void slow_a_link(World& world, bool of_source, double slowdown) {
   }
 }
 
+// Every agent is stopped for a part of the time, in spells, as when its machine has too few processors.
+void starve(World& world, Executor& agent, Duration spell, double part) {
+  const auto draw = [&](Duration mean) { return scaled(mean, static_cast<double>(world.random.below(200) + 1) / 100); };
+  const Duration running = draw(scaled(spell, (1 - part) / part));
+  world.after(running, [&agent] { agent.hold(); });
+  world.after(running + draw(spell), [&world, &agent, spell, part] {
+    agent.release();
+    starve(world, agent, spell, part);
+  });
+}
+
 Outcome run(const std::string& shape, uint64_t seed) {
   const Drawn drawn = draw(shape, seed);
   Bytes state;
@@ -147,6 +165,9 @@ Outcome run(const std::string& shape, uint64_t seed) {
   client.change(&control::Api::start_drain, request);
   if (drawn.fault_at > 0)
     world.after(scaled(floor, drawn.fault_at), [&] { slow_a_link(world, shape == "slow-source", drawn.slowdown); });
+  if (drawn.stopped_part > 0) {
+    for (Host& host : world.hosts) starve(world, host.agent_executor(), drawn.spell, drawn.stopped_part);
+  }
   const auto unmoved = [&] {
     return static_cast<size_t>(std::ranges::count_if(drawn.scenario.vms, [&](const Scenario::Vm& vm) {
       return world.records.vms.at(vm.name.value).owner() == vm.first_host;
@@ -191,7 +212,7 @@ void study(const std::string& shape, uint64_t first_seed, uint64_t seeds, bool e
 
 int main(int argc, char** argv) {
   const std::vector<std::string> known{"equal", "uneven",  "slow-destination", "slow-source",
-                                       "busy",  "devices", "tenants",          "far"};
+                                       "busy",  "devices", "tenants",          "far", "starved"};
   std::vector<std::string> shapes = known;
   uint64_t first_seed = 1;
   uint64_t seeds = 40;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/trial.h"
 #include "base/units.h"
 
 namespace baton::transport {
@@ -31,7 +32,7 @@ class PauseLoad {
       (pause.paused_for < kLongPause ? brisk : lingering) += pause.transfer;
     }
     const Duration taken = brisk + (lingering <= budget / 8 ? Duration{} : lingering);
-    return taken == Duration::zero() || taken + wanted <= 8 * slack;
+    return taken == Duration::zero() || taken + wanted <= scaled(slack, TRIAL("X_PAUSES", 8));
   }
 
  private:
