@@ -76,6 +76,7 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
   for (const auto& report : heartbeat.vms()) {
     const Vm* vm = report.has_progress() ? fleet_.vm(report.vm()) : nullptr;
     const Host* destination = vm ? fleet_.host(vm->record.attempt().destination()) : nullptr;
+    if (destination && report.limited_by_destination()) intakes_.on_limited(destination->name);
     if (destination && std::ranges::count(counted, destination) == 0)
       on_report_about(*counted.emplace_back(destination));
   }

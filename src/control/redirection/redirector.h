@@ -52,9 +52,6 @@ class Redirector : public Fleet::Listener {
   Placement& placement_;
   Planner& planner_;
   Bottlenecks bottlenecks_;
-  double squares_ = 0;
-  double sum_ = 0;
-  Names receivers_;
   // By host. Each stands until the host receives clearly more, or has not been confirmed for a while.
   struct SlowHost {
     Bottlenecks::Finding finding;
