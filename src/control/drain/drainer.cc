@@ -4,12 +4,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 #include <limits>
 #include <queue>
 #include <ranges>
 
-#include "base/trial.h"
 #include "control/bandwidth/allocator.h"
 #include "control/condition/condition.h"
 #include "control/drain/host_order.h"
@@ -385,7 +383,7 @@ void Drainer::add_weights(const Drain& drain, double scale, Weights& weights) co
   Bytes most{1};
   for (const auto& [host, source] : job.sources) most = std::max(most, source.bytes_left());
   const auto weight_of = [&](const Source& source) {
-    return std::max(scale * std::pow(source.bytes_left().real() / most.real(), TRIAL("X_SHARP", 1)), kLeastWeight);
+    return std::max(scale * source.bytes_left().real() / most.real(), kLeastWeight);
   };
   std::vector<RateClaim> claims;
   const auto add_claim = [&](const std::string& host, double weight) {
@@ -485,16 +483,6 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     size_t& in_rack = running_in_rack[source.host->spec().rack()];
     if (!below(source.running, limits.per_host()) || !below(in_rack, limits.per_rack())) continue;
     if (!limits.at_once() && source.host->up() && !is_called_for(source, drain, mean_left)) continue;
-    if (limits.at_once() && TRIAL("X_RAMP_MS", 0) > 0) {
-      const double part = static_cast<double>(to_us(context_.clock.since(drain.record.created().cluster_ms()))) / 1000 /
-                          TRIAL("X_RAMP_MS", 0);
-      const double phase = static_cast<double>(std::hash<std::string>{}(source.host->name) % 100) / 100;
-      if (static_cast<double>(source.running) >= 2 + phase + part * static_cast<double>(source.running + source.queue.size())) {
-        make_due(drain.name);
-        plan_.ring_within(50ms);
-        continue;
-      }
-    }
     ++tried;
     if (start_next(source, drain)) {
       ++running;

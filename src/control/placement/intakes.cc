@@ -3,7 +3,6 @@
 
 #include <cmath>
 
-#include "base/trial.h"
 #include "control/state/fleet.h"
 
 namespace baton::control {
@@ -44,9 +43,6 @@ bool Intakes::on_report(const std::string& host_name, const std::string& rack_na
   fleet_.peak.raise(fleet_.latest, kBestFading);
   best_host_.raise(host.peak.rate, kBestFading);
   best_rack_.raise(rack.peak.rate, kBestFading);
-  ++host.reports;
-  usual_weight_ = usual_weight_ * std::exp(-host.latest / (TRIAL("X_MEMORY", 4) * fleet_.peak.rate)) + host.latest;
-  usual_ += (host.latest - usual_) * host.latest / usual_weight_;
   return true;
 }
 
@@ -68,7 +64,7 @@ double Intakes::host_width(const std::string& host, const Declared& link) const 
   const Gauge* gauge = find(hosts_, host);
   if (gauge && gauge->capacity.known()) return capped(width_of(gauge->capacity), link.cap);
   if (link.capacity.known()) return capped(width_of(std::max(link.capacity, peak(host))), link.cap);
-  return capped(best_width() * (gauge && (static_cast<double>(gauge->reports) >= TRIAL("X_FIRST", 0) || (gauge->limited && TRIAL("X_LIMITED", 0) > 0)) ? gauge->peak.share_of(best_host_) : 1), link.cap);
+  return capped(best_width() * (gauge ? gauge->peak.share_of(best_host_) : 1), link.cap);
 }
 
 double Intakes::rack_width(const std::string& rack, size_t hosts_in_rack, double links, const Declared& uplink) const {

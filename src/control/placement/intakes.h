@@ -24,7 +24,6 @@ class Intakes {
   // The host's link has been found to take no more than this, whatever is declared or it once took. An unknown rate
   // ends that.
   void set_measured_capacity(const std::string& host, Rate capacity) { hosts_[host].capacity = capacity; }
-  void on_limited(const std::string& host) { hosts_[host].limited = true; }
   // It has no host left.
   void forget_rack(const std::string& rack) { racks_.erase(rack); }
   // Returns whether the unit of widths has changed.
@@ -42,9 +41,6 @@ class Intakes {
   Rate peak(const std::string& host) const;
   // The most that any host has received, or is declared to be able to.
   Rate best() const { return std::max(fastest_declared_, Rate{best_host_.rate}); }
-  // What hosts have lately received, weighted by their bytes. It is raised by as much as a link is declared to be faster
-  // than any has yet proved.
-  Rate usual() const { return {best_host_.rate > 0 ? usual_ * best().bytes_per_s / best_host_.rate : 0}; }
   // The most that all hosts together have received.
   Rate fleet() const { return {fleet_.peak.rate}; }
 
@@ -60,8 +56,6 @@ class Intakes {
     Peak peak;
     // Of a host. See set_measured_capacity.
     Rate capacity;
-    size_t reports = 0;
-    bool limited = false;
   };
 
   double width_of(Rate rate) const { return rate.bytes_per_s / unit().bytes_per_s; }
@@ -74,9 +68,6 @@ class Intakes {
   Gauge fleet_;
   Peak best_host_;
   Peak best_rack_;
-  // A mean of the hosts' reports, and the sum of its weights.
-  double usual_ = 0;
-  double usual_weight_ = 0;
   Rate fastest_declared_;
 };
 

@@ -1,7 +1,6 @@
 // Keeps placement's index in step with the mirror, at a cost that does not grow with the fleet.
 #include <bit>
 
-#include "base/trial.h"
 #include "control/bandwidth/allocator.h"
 #include "control/placement/placement.h"
 
@@ -76,7 +75,6 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
   for (const auto& report : heartbeat.vms()) {
     const Vm* vm = report.has_progress() ? fleet_.vm(report.vm()) : nullptr;
     const Host* destination = vm ? fleet_.host(vm->record.attempt().destination()) : nullptr;
-    if (destination && report.limited_by_destination()) intakes_.on_limited(destination->name);
     if (destination && std::ranges::count(counted, destination) == 0)
       on_report_about(*counted.emplace_back(destination));
   }
@@ -85,9 +83,9 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
     fastest_source_ = std::max(sent, Rate{fastest_source_.bytes_per_s * (1 - kSourceFading)});
   }
   const Time now = reports_.of_host(host.name).heard_at;
-  if (holds_.size() >= (TRIAL("X_RAMP_MS", 0) > 0 ? 4 : kHoldsInARush)) rush_until_ = now + kRushLingers;
+  if (holds_.size() >= kHoldsInARush) rush_until_ = now + kRushLingers;
   if (!heartbeat.has_received_bytes_per_s()) return;
-  if (++seats_[&host].rates_reported <= (TRIAL("X_RAMP_MS", 0) > 0 ? 1000 : kFirstRates) && now < rush_until_) return;
+  if (++seats_[&host].rates_reported <= kFirstRates && now < rush_until_) return;
   const std::string& rack = host.spec().rack();
   const Rate rate = Rate::of(Bytes{heartbeat.received_bytes_per_s()}, 1s);
   if (intakes_.on_report(host.name, rack, racks_[rack].hosts, rate)) on_report_about(host);

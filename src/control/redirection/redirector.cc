@@ -1,10 +1,6 @@
 // Compares when an attempt would finish where it is with when it would on the host that placement offers.
 #include "control/redirection/redirector.h"
 
-#include <fmt/core.h>
-#include <cmath>
-#include "base/trial.h"
-
 namespace baton::control {
 namespace {
 
@@ -73,16 +69,14 @@ void Redirector::on_ingress(const Host& host, Rate rate) {
     slow_hosts_[host.name] = {*finding, context_.now()};
     placement_.set_measured_capacity(host, finding->rate);
   }
-  if (const SlowHost* slow = find(slow_hosts_, host.name); slow && to_seconds(context_.now() - slow->confirmed_at) > TRIAL("X_FRESH", 99)) return;
   if (const SlowHost* slow = find(slow_hosts_, host.name)) judge_arrivals(host, slow->finding);
 }
 
 // A host that has once kept up with the best must have fallen further, since chance brings equal hosts slow moments.
 bool Redirector::is_unlike_the_best(const Host& host, Rate rate) const {
   const double best = placement_.best_ingress().bytes_per_s;
-  const double usual = TRIAL("X_USUAL", 0) > 0 ? placement_.usual_ingress().bytes_per_s : best;
-  const bool has_kept_up = kFasterLink * placement_.peak_ingress(host).bytes_per_s >= (TRIAL("X_USUAL", 0) > 1 ? usual : best);
-  return (has_kept_up ? kFall : kFasterLink) * rate.bytes_per_s < usual;
+  const bool has_kept_up = kFasterLink * placement_.peak_ingress(host).bytes_per_s >= best;
+  return (has_kept_up ? kFall : kFasterLink) * rate.bytes_per_s < best;
 }
 
 // If its neighbours limit their sources too, the bottleneck may be their rack's uplink. The host will then get more of
@@ -172,16 +166,6 @@ bool Redirector::leave_if_sooner(const Vm& vm, const Prospect& prospect) {
   if (prospect.time_left < to_deadline && 2 * anew > to_deadline) return false;
   const Duration awaited = std::min(placement_.time_left_in_drains(), kGainThatAlwaysPays * anew);
   if (prospect.time_left <= std::max(scaled(anew, kMargin) + wasted, awaited)) return false;
-  if (TRIAL("X_LOG", 0) > 0) {
-    const SlowHost* slow = find(slow_hosts_, attempt.destination());
-    const auto mb = [](double rate) { return rate / 1e6; };
-    fmt::print(stderr, "LEAVE {:.1f} {}:{}>{} cap{:.1f} hi{:.1f} peak{:.1f} usual{:.1f} best{:.1f} other{:.1f} since{:.1f} conf{:.1f} left{:.1f} anew{:.1f} drain{:.1f} path{:.1f} src{:.1f}\n",
-      progress.at_ms() / 1e3, vm.owner->name, attempt.destination(), other->name, mb(prospect.capacity.bytes_per_s), slow ? mb(slow->finding.highest.bytes_per_s) : -1,
-      mb(placement_.peak_ingress(*context_.fleet.host(attempt.destination())).bytes_per_s), mb(placement_.usual_ingress().bytes_per_s), mb(placement_.best_ingress().bytes_per_s),
-      mb(placement_.peak_ingress(*other).bytes_per_s), to_seconds(context_.now() - prospect.slow_since), slow ? to_seconds(context_.now() - slow->confirmed_at) : -1,
-      to_seconds(prospect.time_left), to_seconds(anew), to_seconds(placement_.time_left_in_drains()), mb(reports_.of_migration(attempt.migration()).path_rate.bytes_per_s),
-      mb(reports_.link_rate(vm.owner->name).bytes_per_s));
-  }
   return planner_.redirect(vm);
 }
 

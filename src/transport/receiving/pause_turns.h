@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "base/trial.h"
 #include "base/units.h"
 
 namespace baton::transport {
@@ -32,7 +31,7 @@ class PauseLoad {
       (pause.paused_for < kLongPause ? brisk : lingering) += pause.transfer;
     }
     const Duration taken = brisk + (lingering <= budget / 8 ? Duration{} : lingering);
-    return taken == Duration::zero() || taken + wanted <= scaled(slack, TRIAL("X_PAUSES", 8));
+    return taken == Duration::zero() || taken + wanted <= 8 * slack;
   }
 
  private:

@@ -1,8 +1,6 @@
 // Lists what the attempts ask for, sorts that by urgency, and keeps as many as the link should serve at once.
 #include "transport/scheduling/order.h"
 
-#include "base/trial.h"
-
 namespace baton::transport {
 namespace {
 
@@ -156,10 +154,9 @@ size_t Order::keep_those_to_serve(Time now, std::vector<Claim>& claims) {
     const bool is_slow = route.path.rate_is_settled() && route.path.rate() < slow && slow_routes < kMostSlowRoutes;
     const bool room =
         route.serving > 0 ? route.serving < kAttemptsOnARoute && !claim.early : usual < most_usual || is_slow;
-    const bool feeds = claim.urgency == Urgency::kSlowDevices && TRIAL("X_FEED", 0) > 0;
     const bool in_the_way = route.kept_clear && !claim.entry->wants_clear_path(now);
     claim.entry->kept_quiet = (link_is_kept || now < route.quiet_until) && claim.urgency != Urgency::kPaused;
-    if (claim.entry->kept_quiet || (claim.urgency > Urgency::kReserved && (link_is_taken || !(room || feeds) || in_the_way)))
+    if (claim.entry->kept_quiet || (claim.urgency > Urgency::kReserved && (link_is_taken || !room || in_the_way)))
       return claim.entry->held_back = true;
     const bool lagging = route.path.lagging(now);
     if (route.serving++ == 0) {

@@ -3,7 +3,6 @@
 
 #include <ranges>
 
-#include "base/trial.h"
 #include "hypervisor/shape.h"
 
 namespace baton::transport {
@@ -22,7 +21,7 @@ Bytes whole_pages(Bytes bytes) {
 
 // On a long path it is longer, or a share could hardly grow.
 Duration Path::short_queue() const {
-  return scaled(tuning_.slack, TRIAL("X_QUEUE", kShortQueue)) + idle_trip() / 8;
+  return kShortQueue * tuning_.slack + idle_trip() / 8;
 }
 
 Duration Path::planned_trip() const {

@@ -459,7 +459,7 @@ size_t Scheduler::usual_routes() const {
   const bool chunks_are_small = meter_.rate().in(queue) < std::max(tuning_.worthwhile_chunk, tuning_.whole_packet) * 3;
   const bool too_costly = chunks_are_small && (lateness_ > queue || rack_is_the_limit());
   if (too_costly) return std::max<size_t>(std::lround(filled), 1);
-  return std::max(static_cast<size_t>(std::lround(1.5 * filled)), static_cast<size_t>(TRIAL("X_ROUTES", kUsualRoutes)));
+  return std::max(static_cast<size_t>(std::lround(1.5 * filled)), kUsualRoutes);
 }
 
 Order::Link Scheduler::link_for_order() const {
