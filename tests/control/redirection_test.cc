@@ -1,4 +1,6 @@
 // When an attempt is taken away from a slow destination.
+#include <gtest/gtest-spi.h>
+
 #include "tests/control/drain_rig.h"
 
 namespace baton::control {
@@ -95,6 +97,21 @@ TEST_F(RedirectionTest, TheyLeaveAHostThatIsHalfAsFast) {
 TEST_F(RedirectionTest, TheyStayWhereTheDestinationsDifferLittle) {
   keep_reporting({.to_n0 = kSlow * 11 / 10, .limits = {"n0", "n1"}});
   EXPECT_EQ(started_again(), 0);
+}
+
+TEST_F(RedirectionTest, TheyStayIfTheOtherHostWasFasterOnlyBeforeALoadSlowedAll) {
+  keep_reporting({.limits = {}, .lasts = 1s});
+  keep_reporting({.to_n0 = kSlow * 14 / 10, .limits = {}, .lasts = 16s});
+  keep_reporting({.to_n0 = kSlow * 14 / 10});
+  EXPECT_EQ(started_again(), 0);
+}
+
+// Expected to fail: the bug is open, and among the known issues (journal/leaving-a-destination.md).
+TEST_F(RedirectionTest, TheyStayWithAnEqualHostThatTenantsCrowdOutForAFewSeconds) {
+  keep_reporting({.to_n1 = {kFast}, .limits = {}, .lasts = 2s});
+  keep_reporting({.lasts = 4s});
+  keep_reporting({.to_n1 = {kFast}, .limits = {}, .lasts = 2s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(started_again(), 0), "started_again");
 }
 
 TEST_F(RedirectionTest, TheyStayWithAHostWhoseRateComesAndGoes) {

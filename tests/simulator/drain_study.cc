@@ -211,8 +211,8 @@ void study(const std::string& shape, uint64_t first_seed, uint64_t seeds, bool e
 }  // namespace baton::simulator
 
 int main(int argc, char** argv) {
-  const std::vector<std::string> known{"equal", "uneven",  "slow-destination", "slow-source",
-                                       "busy",  "devices", "tenants",          "far", "starved"};
+  const std::vector<std::string> known{"equal",   "uneven", "slow-destination", "slow-source", "busy", "devices",
+                                       "tenants", "far",    "starved"};
   std::vector<std::string> shapes = known;
   uint64_t first_seed = 1;
   uint64_t seeds = 40;

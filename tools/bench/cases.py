@@ -89,7 +89,7 @@ def _with_faults():
 def _with_kills(case):
     """A source, a destination and the planner are each killed while every migration is still under way."""
     faults = [{"kind": "kill", "target": target, "at_s": at_s} for target, at_s in _KILLED_AT_S.items()]
-    at_most = {"drain_over_floor": 1.25, "pause_without_fault_ms.p99": 60}
+    at_most = {"drain_over_floor": 1.15, "pause_without_fault_ms.p99": 30}
     return case.varied("drain-2000-kills", {"faults": faults}, at_most=at_most, at_least={"faults": len(faults)})
 
 
@@ -166,13 +166,13 @@ _MAIN_NUMBER = Case(
     _network(rtt_ms=2, jitter_ms=0.5),
     _at_most(1.1, 25, attempts_lost=0, cpu_s_per_gib=20) | {"api_ms.p99": 200},
 )
-_SHORT_QUEUES = _target("short-queues", _at_most(1.1, 120, attempts_lost=0))
-_FEW_SPARES = _target("few-spares", _at_most(1.15, 120, attempts_lost=0))
+_SHORT_QUEUES = _target("short-queues", _at_most(1.08, 100, attempts_lost=0))
+_FEW_SPARES = _target("few-spares", _at_most(1.1, 100, attempts_lost=0))
 _BESIDE_TENANTS = [
     Case(name, workload, settings, _at_most(over_floor, 130), {"tenants_kept": LEAST_TENANTS_KEPT})
     for name, workload, settings, over_floor in (
         ("busy-links", "busy-links", {}, 1.2),
-        ("cubic-4", "real-network", _network(tenant_flows=4, tenant_cc="cubic"), 1.3),
+        ("cubic-4", "real-network", _network(tenant_flows=4, tenant_cc="cubic"), 1.15),
         ("bbr-4", "real-network", _network(tenant_flows=4, tenant_cc="bbr"), 1.3),
     )
 ]

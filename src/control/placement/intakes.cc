@@ -13,6 +13,8 @@ constexpr double kFading = 0.005;
 // The best is reported on by every host.
 constexpr double kBestFading = 0.0001;
 constexpr double kNarrowest = 0.02;
+// The usual rate is of about as many bytes as this many reports from every host stand for, at the fleet's peak.
+constexpr double kReportsRemembered = 12;
 
 // A rack is limited by its uplink or by its hosts' links. Until we know which: somewhere between the two.
 double assumed_width(size_t hosts_in_rack) {
@@ -43,7 +45,15 @@ bool Intakes::on_report(const std::string& host_name, const std::string& rack_na
   fleet_.peak.raise(fleet_.latest, kBestFading);
   best_host_.raise(host.peak.rate, kBestFading);
   best_rack_.raise(rack.peak.rate, kBestFading);
+  const double memory = kReportsRemembered * fleet_.peak.rate;
+  weight_of_mean_ = weight_of_mean_ * std::exp(-host.latest / memory) + host.latest;
+  mean_report_ += (host.latest - mean_report_) * host.latest / weight_of_mean_;
   return true;
+}
+
+Rate Intakes::usual() const {
+  if (best_host_.rate == 0) return fastest_declared_;
+  return {mean_report_ * std::max(1.0, fastest_declared_.bytes_per_s / best_host_.rate)};
 }
 
 Rate Intakes::peak(const std::string& host) const {

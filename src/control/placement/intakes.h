@@ -39,8 +39,10 @@ class Intakes {
   bool looks_slow(double width) const { return 3 * width < best_width(); }
   // The most that the host has received.
   Rate peak(const std::string& host) const;
-  // The most that any host has received, or is declared to be able to.
-  Rate best() const { return std::max(fastest_declared_, Rate{best_host_.rate}); }
+  // The rate at which hosts have lately received, in a mean over their bytes. So it falls under a load that slows all
+  // of them, but hardly for hosts that get little. It is scaled up if a link is declared to be faster than any has
+  // been.
+  Rate usual() const;
   // The most that all hosts together have received.
   Rate fleet() const { return {fleet_.peak.rate}; }
 
@@ -68,6 +70,9 @@ class Intakes {
   Gauge fleet_;
   Peak best_host_;
   Peak best_rack_;
+  // See usual(). The second is the sum of the reports that are in that mean.
+  double mean_report_ = 0;
+  double weight_of_mean_ = 0;
   Rate fastest_declared_;
 };
 

@@ -92,7 +92,7 @@ class Placement : public Fleet::Listener {
   const HostFailures& failures() const { return failures_; }
   // See Intakes.
   void set_measured_capacity(const Host& host, Rate capacity);
-  Rate best_ingress() const { return intakes_.best(); }
+  Rate usual_ingress() const { return intakes_.usual(); }
   Rate peak_ingress(const Host& host) const { return intakes_.peak(host.name); }
   Rate ingress_capacity(const Host& host) const { return {intakes_.unit().bytes_per_s * width(host)}; }
   Bytes incoming(const Host& host) const { return seats_.at(&host).incoming; }

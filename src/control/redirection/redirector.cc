@@ -61,7 +61,7 @@ void Redirector::on_ingress(const Host& host, Rate rate) {
   const Duration patience =
       std::clamp(scaled(placement_.time_left_in_drains(), kPatienceInADrain), kLeastPatience, kMostPatienceInADrain);
   std::optional<Bottlenecks::Finding> finding = bottlenecks_.on_ingress(context_.now(), host.name, rate, patience);
-  if (finding && is_unlike_the_best(host, finding->highest)) {
+  if (finding && is_unlike_the_rest(host, finding->highest)) {
     const SlowHost* known = find(slow_hosts_, host.name);
     if (known && known->finding.highest.bytes_per_s < kFall * finding->highest.bytes_per_s)
       finding->since = known->finding.since;
@@ -72,11 +72,12 @@ void Redirector::on_ingress(const Host& host, Rate rate) {
   if (const SlowHost* slow = find(slow_hosts_, host.name)) judge_arrivals(host, slow->finding);
 }
 
-// A host that has once kept up with the best must have fallen further, since chance brings equal hosts slow moments.
-bool Redirector::is_unlike_the_best(const Host& host, Rate rate) const {
-  const double best = placement_.best_ingress().bytes_per_s;
-  const bool has_kept_up = kFasterLink * placement_.peak_ingress(host).bytes_per_s >= best;
-  return (has_kept_up ? kFall : kFasterLink) * rate.bytes_per_s < best;
+// The best rate that any host has had is no measure, since under load no other host would reach it either.
+// A host that has once kept up must have fallen further, since chance brings equal hosts slow moments.
+bool Redirector::is_unlike_the_rest(const Host& host, Rate rate) const {
+  const double usual = placement_.usual_ingress().bytes_per_s;
+  const bool has_kept_up = kFasterLink * placement_.peak_ingress(host).bytes_per_s >= usual;
+  return (has_kept_up ? kFall : kFasterLink) * rate.bytes_per_s < usual;
 }
 
 // If its neighbours limit their sources too, the bottleneck may be their rack's uplink. The host will then get more of

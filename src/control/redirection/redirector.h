@@ -1,8 +1,8 @@
 // Takes an attempt away from a slow destination whenever starting again elsewhere would clearly finish sooner.
 //
-// A destination is slow if its link, or its processors, have been found to take far less than another host's
-// (bottlenecks.h); or if a device there takes far less than such a device has been seen to. An equal host is never
-// slow, however busy it is. See journal/leaving-a-destination.md.
+// A destination is slow if its link, or its processors, have been found to take far less than hosts usually do
+// at present (bottlenecks.h); or if a device there takes far less than such a device has been seen to. So a load that
+// slows every host makes none slow. See journal/leaving-a-destination.md.
 #pragma once
 
 #include "control/cluster/membership.h"
@@ -38,7 +38,7 @@ class Redirector : public Fleet::Listener {
 
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_ingress(const Host& host, Rate rate);
-  bool is_unlike_the_best(const Host& host, Rate rate) const;
+  bool is_unlike_the_rest(const Host& host, Rate rate) const;
   Rate allowing_for_uplink(const Host& host, Rate rate) const;
   void judge_arrivals(const Host& host, const Bottlenecks::Finding& finding);
   void judge_devices(const Vm& vm, const cluster::HostHeartbeat::VmReport& report);
