@@ -24,3 +24,27 @@ A timeline of real processes, and the simulator, showed four delays. The figures
   measured before these changes on another machine. One source with six VMs took 1.30 before them and 1.45 with some of them, in single runs on a busy machine. So the simulator lacks what holds the whole workload up.
   The next thing to look at is the start, when 28 VMs and their 224 device processes are created at once. That is a guess.
 - Opening attempts earlier gains nothing, because pacing already doubles them with each report while none waits.
+
+## Uneven destinations
+
+That guess was wrong. In timelines from a quiet machine every attempt is sending by 0.4 s, but **the four equal destinations get from 4 to 8 VMs each**, and eight take one link 3.6 s, or 1.4 times the floor.
+Most VMs are placed at 0.2 to 0.3 s, just after the hosts' first reports. Placement takes the highest rate so far for a host's width, so a host that was sent little at first is given little.
+
+These are all the runs, over the floor, on seeds 7801 to 7803. Every run kept every promise. 015cda3f has the switches and scripts. **None is kept.**
+
+| | Runs |
+| --- | --- |
+| As it is | 1.68, 1.63, 1.52 |
+| Pauses overlap up to 50 ms of transfer, and not 8 | 1.58, 1.55 |
+| Slow devices are fed on any number of paths | 1.64, 1.58 |
+| The kernel's usual scheduler slices | 1.62, 1.58 |
+| The workload asks for all at once; and that with overlapping pauses and any number of paths | 1.46, 1.58; 1.47, 1.47 |
+| The workload without its four refused VMs | 1.44, 1.52 |
+| A host's peak counts only from its third report | 1.51, 1.55, 1.50 |
+| That, with overlapping pauses; or with any number of paths | 1.49, 1.45, 1.50; 1.46, 1.69, 1.50 |
+| A peak counts only once a source has been limited by that host | 1.43, 1.50, 1.58 |
+
+Ignoring early peaks gains about 5%. It was left out because `mixed-destinations` took 1.31 with it, against 1.20, and the study's `uneven` 1.209 against 1.196. To count a peak from the third report *or* once a source
+is limited gave 1.199 there, and is what we would time next. It will not reach 1.3 alone: with six VMs on every destination one run still took 1.43, since a source's last pauses come up to 0.8 s after its first.
+
+One run of `few-spares` took 1.128, of which headers and state that is sent again explain 1.07. Its sources' last VMs ended from 17 to 27.6 s. `short-queues` on seed 52011, which had once lost 10 attempts, took 1.080 and lost none. Neither was traced further.

@@ -54,6 +54,34 @@ hosts behind one full uplink. With the change above it loses 9; and now that a h
 Beside tenants, the rule also fires where no host was made slow. At 5391a543, all 13 attempts that [six runs](../docs/results.md#drains) of `cubic-4` and `bbr-4` lost were withdrawn because a host "receives slowly".
 Eleven were in the three runs that had 33 to 163 s stolen, and two in a quiet one. Whether leaving helped or hurt those drains was not measured.
 
+## Comparing rates of the same time
+
+We printed what the planner knew at each withdrawal. In `busy` seed 2006 the host had taken 1.6 MB/s and the best 10.8, but that was a peak from another moment: the average byte was then arriving at 4.5.
+In a real `bbr-4` the three figures were 27, 73 and 42. **The rule set a rate under the present load against the best of all time**, which no other host would have reached either.
+
+A host is now compared with the usual rate: the mean of all hosts' reports, weighted by their bytes. Old reports fade as bytes arrive, and not with time. So a lone VM's fall to a trickle is still measured against
+what went before it, and hosts that get little hardly move the mean. The factors are unchanged. The study has a new shape, `starved`, which stops every agent for 20 to 70% of the time.
+
+Seeds 2001 to 2040, as above. 015cda3f has the switches. `equal` and `devices` are the same in every row, and lose nothing.
+
+| | `busy` | `tenants` | `starved` | `uneven` | `slow-destination` |
+| --- | --- | --- | --- | --- | --- |
+| Against the best | 1.089; 8 (1) | 1.068; 5 (2) | 1.430; 20 (5) | 1.196; 166 | 1.625; 72 |
+| Against the usual rate, of about 2 s of bytes; but "has kept up" still goes by the best | 1.089; 8 (1) | 1.075; 0 | 1.433; 12 (4) | 1.202; 161 | 1.628; 71 |
+| Both by the usual rate | 1.089; 8 (1) | 1.075; 0 | 1.433; 9 (3) | 1.209; 156 | 1.628; 71 |
+| That, and only findings of the last 5 s count | 1.089; 8 (1) | 1.075; 0 | 1.432; 6 (3) | 1.213; 153 | 1.628; 71 |
+| **Both, of about 6 s of bytes** | **1.089; 0** | **1.075; 0** | **1.433; 9 (3)** | **1.209; 156** | **1.628; 71** |
+
+- **Seed 2006 is near the edge**: it passes with one memory and not with the other.
+- **It costs** 1% on `uneven`, whose worst fleet went from 1.66 to 1.81, and 0.7% on `tenants`, whose worst went from 1.93 to 2.43. So some of those withdrawals had helped.
+- To act only on a finding that the very last report confirmed made `slow-destination` 1.70: a slow host that is not being served confirms nothing.
+
+The real runs had the fourth row's rule, and [a trial in placement](feeding-slow-devices.md#uneven-destinations) too, so **the rule that was kept has no real run of its own here**. `slow-destination` took 1.77, as before.
+`mixed-destinations` took 1.31, against 1.20 with neither change, in one run each. Its thin hosts took a seventh of the usual rate, far from any threshold, so we suspect the other two changes and left both out.
+
+**It is not cured.** One of two runs of `bbr-4` still left two hosts, which for one to two seconds had taken a fifth of the usual rate. For that long such a host cannot be told from one whose link has turned slow.
+More patience would tell them apart, but `slow-destination` has only 1.3 s to spare. The next thing to try is for a destination to report its own tenants' traffic, and to be given more patience while it has any.
+
 ## What it does not see
 
 - A lone path whose bottleneck has under 2 ms of queue, unless it has fallen sixteenfold. Losses do not say where they happen. The simulator drops nothing, so its fleets with short queues are the worst of `uneven`: 2.0, where the old rule had 1.1.

@@ -97,3 +97,26 @@ The machine's memory had been touched once beforehand, in place of a warm-up. Al
 
 The drain misses its limit by 2.5 to 3.2 s, where the two quiet runs above missed it by 4. **The picture has not changed**: agents still wait for a core almost four times as long as they compute.
 For the rack that finished last, the first two seconds cost 1.0 to 1.4 s, the middle 0.8 to 1.2, and the tail 0.3 to 0.7. Neither the start nor the tail was attacked directly.
+
+## Trials on the start, and why none is kept
+
+Seed 7701, in this order on one quiet machine of 32 EPYC cores with Linux's counters read ten times a second. No run lost an attempt or broke a promise. 6c340258 has the switches, and `journal/x/run`.
+
+| | Over the floor | Pause p99, ms | CPU s a GiB | The heaviest uplink idle, s: first 6 s, middle, last 6 s | Stolen, s |
+| --- | --- | --- | --- | --- | --- |
+| As it is, under `perf` | 1.140 | 33 | 25.0 | 1.6, 0.6, 0.1 | 8 |
+| **As it is** | **1.135** | 31 | 24.6 | 1.3, 0.6, 0.2 | 14 |
+| Scheduler slices of 3 ms, and not 0.2 | 1.163 | 36 | 24.8 | 1.2, 0.9, 1.0 | 19 |
+| A source's first attempts open at once, and the rest over 6 s | 1.118 | 34 | 24.7 | 0.7, 0.7, 0.2 | 2 |
+| Reno | 1.129 | 34 | 24.4 | 1.4, 0.3, 0.2 | 2 |
+| Weights to the power of 1.5 | 1.134 | 31 | 24.7 | 1.1, 0.6, 0.2 | 1 |
+| Long slices, opening over 5 s, Reno and a queue of 5 ms | 1.118 | 30 | 24.2 | 0.7, 0.5, 0.3 | 3 |
+| **As it is** | **1.126** | 33 | 24.6 | 1.0, 0.4, 0.4 | 2 |
+
+**Only the slower opening gains anything: 0.3 to 0.6 s, or 1%.** It works now that placement goes on ignoring early rates meanwhile; the earlier trial had doubled the pairs of hosts. We left it out all the same.
+`at_once` asks for every migration to start whatever the links can carry, and all 2,000 are then still open together only because this workload has a device that loads for 7 s. The 6 s were chosen to fit under that.
+And it only moves work to a time when the hosts' shared cores have room, which hosts with cores of their own do not need.
+
+The profile of the first 3 s, in CPU seconds of the hosts' 81: agents 40, of which the walks of file locks take 5; VMs 13; the emulated delay 10; `baton-disk`, devices and accepting connections 3 to 4 each.
+Afterwards the agents take 531: switching and being interrupted about 100, `send` and `recv` 108, new pages 28, the state machines 32, choosing whom to serve 13, and `epoll_ctl` 7.
+So each thing that Baton could simply do less of is about 1% of the hosts' time, where 20 s a GiB needs 19%. On this seed the tail costs the heaviest rack next to nothing.
