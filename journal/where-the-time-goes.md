@@ -113,7 +113,7 @@ Seed 7701, in this order on one quiet machine of 32 EPYC cores with Linux's coun
 | Long slices, opening over 5 s, Reno and a queue of 5 ms | 1.118 | 30 | 24.2 | 0.7, 0.5, 0.3 | 3 |
 | **As it is** | **1.126** | 33 | 24.6 | 1.0, 0.4, 0.4 | 2 |
 
-**Only the slower opening gains anything: 0.3 to 0.6 s, or 1%.** It works now that placement goes on ignoring early rates meanwhile; the earlier trial had doubled the pairs of hosts. We left it out all the same.
+**Only the slower opening gains anything: 0.3 to 0.6 s, or 1%.** This time placement went on ignoring early rates meanwhile, and the pairs of hosts did not double, as they had in the earlier trial. We left it out all the same.
 `at_once` asks for every migration to start whatever the links can carry, and all 2,000 are then still open together only because this workload has a device that loads for 7 s. The 6 s were chosen to fit under that.
 And it only moves work to a time when the hosts' shared cores have room, which hosts with cores of their own do not need.
 
