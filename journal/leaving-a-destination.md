@@ -73,6 +73,7 @@ Seeds 2001 to 2040, as above. 015cda3f has the switches. `equal` and `devices` a
 | **Both, of about 6 s of bytes** | **1.089; 0** | **1.075; 0** | **1.433; 9 (3)** | **1.209; 156** | **1.628; 71** |
 
 - **Seed 2006 is near the edge**: it passes with one memory and not with the other.
+- **On seeds that played no part in the choice** (3001 to 3040), `tenants` lost 19 attempts and not 30, and `starved` 1 and not 5. `busy` and `equal` lost none either way, and no mean moved by over 0.01.
 - **It costs** 1% on `uneven`, whose worst fleet went from 1.66 to 1.81, and 0.7% on `tenants`, whose worst went from 1.93 to 2.43. So some of those withdrawals had helped.
 - To act only on a finding that the very last report confirmed made `slow-destination` 1.70: a slow host that is not being served confirms nothing.
 
