@@ -510,8 +510,8 @@ TEST_F(MonitorTest, MatchesAnswersToCommandsAmongEventsAndBrokenLines) {
 }
 
 TEST_F(MonitorTest, SaysThatAQemuIsTooOldOrHasGone) {
-  EXPECT_THAT([&] { qemu_says("{\"QMP\": {\"version\": {\"qemu\": {\"major\": 7, \"minor\": 2}}}}\n"); },
-              ThrowsMessage<std::runtime_error>(HasSubstr("QEMU 7.2; install version 10")));
+  EXPECT_THAT([&] { qemu_says("{\"QMP\": {\"version\": {\"qemu\": {\"major\": 7, \"minor\": 2, \"micro\": 1}}}}\n"); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("QEMU 7.2.1; install version 10")));
   ends.second = {};
   EXPECT_THAT([&] { monitor.on_readable(); }, ThrowsMessage<std::runtime_error>(HasSubstr("QEMU has exited")));
 }
