@@ -56,23 +56,6 @@ bool differs(uint64_t before, uint64_t after) {
   return std::abs(rate_of(before).bytes_per_s - rate_of(after).bytes_per_s) > kLeastChange * rate_of(after).bytes_per_s;
 }
 
-bool has_a_vm_leaving(const Host& host) {
-  return std::ranges::any_of(host.vms, [&](const Vm* vm) { return vm->owner == &host && vm->record.has_attempt(); });
-}
-
-// How long a host that is sending may take to notice that it has lost its controller.
-Duration time_to_notice(const Fleet& fleet) {
-  return Pulse::for_fleet(fleet.hosts().size(), /*busy=*/true).silence;
-}
-
-// Such a host may still be using a part of a cap that another controller gave it.
-bool lacks_a_sender(const std::string& rack, const Fleet& fleet, const Sessions& sessions) {
-  return std::ranges::any_of(fleet.hosts_in_rack(rack), [&](const std::string& name) {
-    const Host* host = sessions.attached(name) ? nullptr : fleet.host(name);
-    return host && host->up() && has_a_vm_leaving(*host);
-  });
-}
-
 }  // namespace
 
 std::vector<Rate> divide(Rate total, std::span<const RateClaim> claims) {
@@ -142,9 +125,10 @@ void BandwidthAllocator::on_detached(const Host& host) {
 
 void BandwidthAllocator::forget_sender(Rack& rack, const std::string& host) {
   const Sender sender = rack.senders.extract(host).mapped();
-  if (sender.allowance.fallback_cap_bytes_per_s() == 0 || !has_a_vm_leaving(*sender.host)) return;
-  const Time lapses_at = context_.now() + time_to_notice(context_.fleet);
-  rack.lost_parts[host] = {rate_of(sender.allowance.cap_bytes_per_s()), lapses_at};
+  const auto is_leaving = [&](const Vm* vm) { return vm->owner == sender.host && vm->record.has_attempt(); };
+  if (sender.allowance.fallback_cap_bytes_per_s() == 0 || std::ranges::none_of(sender.host->vms, is_leaving)) return;
+  const Duration silence = Pulse::for_fleet(context_.fleet.hosts().size(), /*busy=*/true).silence;
+  rack.lost_parts[host] = {rate_of(sender.allowance.cap_bytes_per_s()), context_.now() + silence};
 }
 
 void BandwidthAllocator::on_weight(const cluster::Gossip::Weight& weight) {
@@ -231,15 +215,7 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     cluster::Allowance allowance;
     const bool has_share = unreserved < 1 || context_.now() - senders[i]->sending_since > kTimeToShow;
     if (has_share) allowance.set_share_bytes_per_s(std::max(shares[i], reserved[i]).in(1s).count());
-    Rate cap = lower(caps[i], own_cap(*senders[i]->host));
-    // After a change of controllers, only what a host was already sending is known to be no other's.
-    const bool is_new = context_.now() - senders[i]->sending_since < time_to_notice(context_.fleet);
-    const bool is_a_part = rack_cap.known() || drain_part(*senders[i]->host).cap.known();
-    if (is_new && is_a_part && lacks_a_sender(name, context_.fleet, sessions_)) {
-      const Rate sending = rate_of(senders[i]->traffic.bytes_per_s());
-      cap = std::clamp(sending, Rate{kLeastOfAnEqualPart * cap.bytes_per_s}, cap);
-    }
-    allowance.set_cap_bytes_per_s(cap.in(1s).count());
+    allowance.set_cap_bytes_per_s(lower(caps[i], own_cap(*senders[i]->host)).in(1s).count());
     if (equal_part.known() && equal_part < rate_of(allowance.cap_bytes_per_s()))
       allowance.set_fallback_cap_bytes_per_s(equal_part.in(1s).count());
     allowance.set_rack_reservation(unreserved < kAmpleLeftOver ? rack.reservations : 0);

@@ -119,26 +119,6 @@ bool must_end_now(const Drain& drain, const Context& context) {
          (!has_arrivals && std::ranges::none_of(context.fleet.migrations_of_drain(drain.name), is_unfinished));
 }
 
-// Null unless placement's own choice would leave a VM of the drain with no room, and this host would not.
-const Host* host_that_leaves_room(const Vm& vm, const Drain& drain, const Fleet& fleet, Placement& placement) {
-  Wish wish = Wish::to_migrate(vm, fleet);
-  if (drain.stored().limits().at_once()) wish.at_once = UINT32_MAX;
-  const Host* usual = placement.choose(wish).host;
-  if (!usual || placement.is_room_kept_for(wish)) return nullptr;
-  const Names hosts(drain.hosts.begin(), drain.hosts.end());
-  const auto leaves_room = [&](const Host& host) {
-    placement.keep_room(vm, host);
-    const bool all_fit = placement.rehearse(hosts, {}).unplaced.empty();
-    placement.stop_keeping_room(vm.name);
-    return all_fit;
-  };
-  if (leaves_room(*usual)) return nullptr;
-  for (const auto& [name, host] : fleet.hosts()) {
-    if (!wish.excludes(host) && placement.consider(host, wish.need).host && leaves_room(host)) return &host;
-  }
-  return nullptr;
-}
-
 constexpr Revision kNotYetWritten = std::numeric_limits<Revision>::max();
 
 struct OpenAttempt {
@@ -545,8 +525,6 @@ bool Drainer::start_next(Source& source, const Drain& drain) {
   const Vm& vm = *source.queue.back();
   source.queue.pop_back();
   const Standing standing = standing_of(vm, drain, context_, helpers_.placement);
-  if (const Host* host = host_that_leaves_room(vm, drain, context_.fleet, helpers_.placement))
-    helpers_.placement.keep_room(vm, *host);
   // Its window may have closed while it was queued.
   if (standing.blocked_by || wait_for_schedule(vm, drain, standing, context_) > 0s ||
       !helpers_.planner.start(vm, drain, standing.method)) {

@@ -166,7 +166,6 @@ Placement::Rehearsal Placement::rehearse(const Names& hosts, const Names& landin
 
   std::vector<Group> groups;
   for (auto& [requirements, group] : leaving(hosts, landing, fleet_)) {
-    std::erase_if(group.vms, [this](const Vm* vm) { return holds_room_for(vm->name); });
     for (const Vm* vm : group.vms) {
       const Room* left = draft.room_on(*vm->owner);
       if (!left) continue;
