@@ -245,9 +245,12 @@ Bottleneck DrainForecast::loads_or_unknown(const Slowest& slowest) {
 double DrainForecast::seconds_for_bytes(const Slowest& slowest) const {
   Rate fastest = all_.possible;
   // A busy host that has never sent half as fast shows that they share a link, so even the best rate is only a share.
+  // Any clear difference shows that, if the host says that the network holds it back and its destinations do not.
   const auto is_held_back = [&](const auto& entry) {
-    const Group& host = entry.second;
-    return host.senders > host.idle_senders && 2 * host.peak.bytes_per_s < fastest.bytes_per_s;
+    const auto& [host, group] = entry;
+    const bool says_so = reports_.of_host(host->name).traffic.limit() == cluster::Traffic::NETWORK;
+    const double behind_by = says_so ? kWidestSwing : 2;
+    return group.senders > group.idle_senders && behind_by * group.peak.bytes_per_s < fastest.bytes_per_s;
   };
   if (std::ranges::any_of(hosts_, is_held_back)) fastest.bytes_per_s *= kBeyondAPeak;
   if (destinations_are_crowded()) {

@@ -1,7 +1,6 @@
 // Drains beside tenants' flows and under operators' caps, and what the API says of them.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control/bandwidth/allocator.h"
 #include "tests/simulator/scenarios/stage.h"
@@ -212,19 +211,33 @@ TEST_F(SharedNetwork, AnUplinkThatIsDeclaredIsNamedWithoutDoubt) {
   expect_forecast({Bottleneck::RACK_UPLINK, "rack-0", kLink});
 }
 
-// Expected to fail on about one seed in fifty (journal/bugs/time-left-holds-only-on-some-seeds.md).
-TEST_F(SharedNetwork, TheTimeLeftHoldsBehindANarrowUplinkOnEverySeed) {
+// By the first of fifty seeds.
+class SharedUplink : public SharedNetwork, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(SharedUplink, TheTimeLeftHoldsBehindANarrowUplinkOnEverySeed) {
   if (BATON_SANITIZED) GTEST_SKIP() << "so many drains would take minutes";
   Scenario scenario = uneven_rack();
   scenario.fleet.uplink = kLink;
-  testing::TestPartResultArray misses;
-  for (uint64_t seed = 2; seed <= 300 && misses.size() == 0; ++seed) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + 50; ++seed) {
+    SCOPED_TRACE(seed);
     boot(scenario, seed);
     drain();
-    const testing::ScopedFakeTestPartResultReporter collect{&misses};
     expect_times_left_to_hold();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misses.size(), 0), "misses");
+}
+
+INSTANTIATE_TEST_SUITE_P(, SharedUplink, testing::Range<uint64_t>(2, 300, 50));
+
+TEST_F(SharedNetwork, TheTimeLeftHoldsBehindAnUplinkOfOneAndAHalfLinks) {
+  if (BATON_SANITIZED) GTEST_SKIP() << "so many drains would take minutes";
+  Scenario scenario = uneven_rack();
+  scenario.fleet.uplink = Rate{1.5 * kLink.bytes_per_s};
+  for (uint64_t seed = 2; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    boot(scenario, seed);
+    drain();
+    expect_times_left_to_hold();
+  }
 }
 
 TEST_F(SharedNetwork, AHostWithFewVmsAndASlowLinkIsTheBottleneck) {
