@@ -73,6 +73,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | An overloaded planner says that a drain waits for room | Fixed | `tests/control/drain_test.cc` |
 | On a slow link, a script's command is refused for its last | Impossible | [Nothing divides a round trip](saying-no.md) |
 | A dry run fails where the drain would finish | Impossible for arriving VMs; open at the limit of packing | [Two cases that look alike](bugs/dry-run-fails-where-the-drain-would-finish.md) |
+| A dry run and a drain pack differently | Open | [A search, and a drain that rehearses each choice](bugs/dry-run-and-drain-pack-differently.md) |
 | A dry run passes a guest whose sync failed, or counts on hosts that it has not tested | Fixed | [One question](bugs/dry-run-asks-less-than-the-drain.md) |
 | A guest that ignored a shutdown is started again long after | Fixed; within 30 minutes it cannot be told from a late answer | [A limit](bugs/ignored-shutdown-is-never-forgotten.md) |
 | Caps are exceeded | Fixed for hosts that make room; impossible for paused VMs; fixed for a rack's hosts with no controller | [Making room](bugs/hosts-that-make-room-exceed-a-drains-cap.md), and [the rest](bugs/host-with-no-controller-exceeds-a-cap.md) |
@@ -82,6 +83,6 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | Equal destinations are taken for slow | Fixed for uneven windows. Open, and rare, for [other causes](leaving-a-destination.md) | [Redirections](bugs/equal-destinations-are-taken-for-slow.md) |
 | A fault uses a throttle up, and the guest is blamed | Mostly fixed. A late fault still fails that one migration, and a drain tries again | [throttle-evidence](throttle-evidence.md) |
 | A cap is taken for a distant link's rate; a rejected stream for a lost peer; a hung QEMU for device 0 | Fixed | [Caps](bugs/cap-is-taken-for-a-distant-links-rate.md), [streams](bugs/rejected-stream-counts-as-a-lost-peer.md), [QEMU](bugs/hung-qemu-is-called-device-0.md) |
-| A drain's time left is off behind a narrow uplink | One cause fixed, and one open | [The attempts](bugs/time-left-holds-only-on-some-seeds.md) |
+| A drain's time left is off behind a narrow uplink | Fixed | [The attempts](bugs/time-left-holds-only-on-some-seeds.md) |
 | Speed targets are missed | Not worked on | [results](../docs/results.md) |
 | Stale documents | Corrected where they contradicted each other or the code | Those that fall short of a promise are the open rows above |

@@ -15,3 +15,26 @@ aside for it, so in a rack of two the hosts may send one and a half times the ca
 The only other course is to refuse the VM. So [the promise](../../docs/promises.md) leaves pauses out, and the host makes up for them afterwards.
 
 **Tests.** `AllocatorTest.ARacksCapHoldsWhileAHostThatHadAllOfItHasNoController`, the test after it, and `Cap.OfARackFallsToAnEqualPartOnAHostWithNoController`. `Starvation.LargePausesStillKeepToACap` checks the average.
+
+## When the controller dies too (open)
+
+The manual listed that last case as a limit, though it promises a cap within 10% over any 3 s. We measured it in the simulator: two senders, of which one has most of the cap, each of two controllers, and six seeds.
+Each figure is the most that was sent in any 3 s, as a share of the cap. State alone is counted, so 0.97 is the cap.
+
+| Fault | A rack's cap | A drain's | With the attempt below |
+| --- | --- | --- | --- |
+| The controller is killed | 0.97 | 0.99 | 0.97 |
+| It loses power | 1.01 | 1.01 | 1.01 |
+| It loses power, and the busy host is cut off from all controllers | 1.01 | 1.03 | 1.03 |
+| It is killed, and the busy host is cut off | 1.15 | 1.15 | 1.03 |
+
+So one fault keeps the promise. In the last row the other host sees its stream close, and has an equal part from its next controller at once. The busy host sees nothing, and keeps its large part for 2 s.
+A host with the whole cap, or a large fleet's longer silences, would make that worse.
+
+**The attempt.** For its first 2 s at a controller, a host got no more than it was already sending, while another sender of its rack was not attached there. That is the last column.
+It failed `AllocatorTest.ARacksCapHoldsWhileItsHostsAreAtDifferentControllers`: a host that is safely at another controller looks the same to the allocator, so the rack had 91% of its cap where it should have all.
+Nor did it cover a drain whose senders are in different racks. The commit "Try holding a host to its rate after a change of controllers" has it, and the next removes it.
+
+What is left to try is to set aside the rate that each absent host last reported by gossip. The allocator does not hear those reports, and in a fleet of 2,000 hosts only the planner does.
+
+**Tests.** `Cap.HoldsWhenAControllerDies`. `Cap.HoldsIfItsBusiestHostIsCutOffAsItsControllerDies` is expected to fail.

@@ -12,7 +12,7 @@ baton_test(control_test
           placement/host_failures_test.cc placement/levels_test.cc placement/packing_test.cc placement/resources_test.cc
           placement/group_repair_test.cc placement/promised_room_test.cc placement/stalled_starts_test.cc
           placement/cpu_test.cc placement/storage_test.cc placement/vfio_test.cc
-          placement/down_vms_test.cc requests/recent_reads_test.cc
+          placement/down_vms_test.cc placement/tight_fleets_test.cc requests/recent_reads_test.cc
           steering/drain_limits_test.cc steering/rollout_limits_test.cc steering/retries_test.cc
           consoles/relay_test.cc
   USES baton_behaviour_checks baton_control baton_memory_store)
