@@ -73,4 +73,9 @@ too cautious would otherwise restart VMs that could have moved.
 In the simulator, with a load of 600 ms and a longest pause of 10 s, a device that regrows every 200 ms moves. One that regrows every 100, 50 or 20 ms ends as `stalled`, and is never paused.
 
 The source sends each batch as it comes, and the destination must load them all in order. So the wait in the pause grows by a load for each regrowth, and once it no longer fits it never will.
-At 200 ms the pause began only after ten regrowths, or 2 s, and took 4.8 s. Twenty regrowths in those 2 s already leave about 10 s of loads.
+At 200 ms the pause began only after ten regrowths, or 2 s, and took 4.8 s.
+
+A trace at 100 ms shows why it comes too late. All else is ready after 0.2 s, but a long pause needs an estimate of the wait, and the first load is timed only at 1.2 s, as one load of twice its true length.
+The wait is then put at 14 s, where about 7 are true. At 1.8 s the estimate is right, but the wait has grown to 10 s, and only 8 fit. Why the first timing spans two loads was not found.
+
+No fix was built. A long pause could start from the load time that the failed live attempt has measured, and so pause at 0.2 s. Or the source could leave a batch unread while another loads, since a newer one replaces it.

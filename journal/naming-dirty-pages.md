@@ -90,6 +90,40 @@ of it. The drain is also shorter, so more pauses may meet a full uplink; that is
 
 Of the three suspects, loading after `Finish` costs about 1.5 ms, the time in which the devices' 350 KB cross. In a profile of the 120 ms after the guest resumed, the kernel had under 3% of the vCPUs' samples, so mapping pages is not what clients wait for.
 
+## The pause with 24 guests
+
+**A wrong guess: that hot pages still went twice.** If the wait for the last writes runs out, they go again only after a round trip through a full uplink, and that is about the missing 10 ms.
+So the wait now lasts a round trip longer. These are at 55b8aad7, in turn on 32 idle cores, with seeds 68201 to 68203.
+
+| | Median pause, ms | Median time from `stop` to giving up, ms |
+| --- | --- | --- |
+| 0.3.0 | 33.5, 32.1, 30.4 | 24.8, 23.9, 22.0 |
+| Without the longer wait | 43.7, 40.8, 41.5 | 34.2, 31.9, 35.6 |
+| With it | 40.5, 41.6, 40.3 | 31.3, 33.4, 33.8 |
+
+**That gains about 1 ms, which is within the noise.** It stays, as the right bound on the wait. The last writes are marked 1.3 ms into stop-copy, and with the longer wait no page was left dirty when the state was sealed.
+
+One more run timed each message of both `baton-qemu`. These are medians of each step's end, in ms from `stop`. The column for 0.3.0 is the run of 12 guests above, so it is only a guide.
+
+| | Now | 0.3.0 |
+| --- | --- | --- |
+| The last writes are marked | 3.0 | |
+| The source's QEMU has saved everything | 9.5 | 8.1 |
+| The destination has `Finish`, and all before it | 18.1 | 13.3 |
+| It has hashed the last pages | 18.8 | |
+| Its QEMU has loaded | 29.5 | 20.1 |
+| It has restored the cache modes, by two commands of 1 ms each, and verified | 31.8 | 20.3 |
+| The source has given up | 32.8 | |
+| The grant has crossed, and the claim is made | 41.1 | |
+| The guest runs | 44.2 | |
+
+All of the excess comes before the source gives up; from there both releases take 9 to 11 ms. **Most of it is on the destination: 13.7 ms from `Finish` to its answer, against 7.0.** That is 0.7 ms of hashing, 2.3 for the cache modes, and a load that takes 3.9 ms longer.
+The load has a balloon more, and no longer begins while the stream's last 260 KB cross; those two were not measured apart. Nothing of this has been removed. What to try, by the likely gain:
+
+- Give QEMU the devices' state as it comes, once the last page has landed. That needs the count of chunks ahead of `Finish`, and so a change to the protocol.
+- Restore the cache modes while `Prepared` and the grant cross. A refusal would then come after the source has given up, so the source should look for its cause first.
+- Leave the balloon out of small guests, which have little to report.
+
 ## Tests
 
 With `BATON_REAL_MIGRATIONS`, and every page compared in each pause, no page differed in 1,000 moves of four guests that write memory and use their disks, with 233 undone pauses. Nor did any in 300 moves

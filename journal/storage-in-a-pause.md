@@ -114,6 +114,9 @@ That trades a refusal for an overrun, so it was not built.
 In the model of the file server a claim is four requests in a row: the lookup of the new name, the link, a lookup after it, and the sync, beside which the floor is read. The guest's own write or flush comes before them.
 Five requests of 58 ms, and the 35 ms of any pause, do not fit 300 ms. The kernel makes both lookups, and the sync and the floor are what make the claim safe.
 
+On the programs, at 55b8aad7 on 32 idle cores, one run each at 10 ms a request: with 500 requests a second and a budget of 600 ms, all 24 guests moved, with pauses of 296 ms at the median and 428 at most.
+With 1,000 a second and the usual budget, all moved, with 78 and 150 ms. Both runs kept every promise. The requests of a move were not reduced.
+
 ## What is left
 
 The queue is each host's own. Many hosts that saturate one server still lengthen each other's claims, and only the timing before a pause then holds a guest back.

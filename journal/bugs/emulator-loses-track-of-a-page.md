@@ -22,7 +22,7 @@ So the race is real. That it caused the first failure is likely, and not proven.
 So hashing all memory twice would gain nothing. `ByPages.TheEmulatorWatchesAPageThatWasBeingWritten…` holds QEMU to this, after an attempt that ended in its pause. Its guest writes to one page only, so no later reading would put a lost page right.
 
 **A gap that this reading found.** QEMU watches pages again only after a reading that finds something new, and Baton took any scan that named a page for such a one. But a scan also names discards, and pages that the scan before had found and not reached.
-All of the latter come before its first sync, so now only pages named after that count. `Pages.ThatAnEmulatorStoppedWatchingStaySuspect…` fails without this. It was never seen in a real move.
+All of the latter come before its first sync, so now only pages named after that count. `Pages.ThatAnEmulatorStoppedWatchingStaySuspect…` fails if every scan counts. It was never seen in a real move.
 
 **Left open.** A guest that moves to or from 0.3.0 goes in QEMU's own stream, and has the race as under plain QEMU. A source of 0.3.0 cannot be changed. Towards 0.3.0, two ways were looked at, and neither was built:
 
