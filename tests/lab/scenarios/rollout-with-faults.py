@@ -4,7 +4,7 @@ the second's host loses its power while that one is. The first is unharmed, and 
 from concurrent.futures import ThreadPoolExecutor
 
 from lab import REPOSITORY
-from lab.cluster import await_hosts, baton, give_outlets
+from lab.cluster import baton, give_outlets
 from lab.commands import Done, until
 from lab.guests import SLOW, Writer, a_guest, ask, boot_id, show, unharmed
 from lab.machines import HOSTS, SERVER, await_boot, power_off, power_on, reboot
@@ -55,7 +55,6 @@ def main() -> None:
         assert f"{GUESTS[27]} is blocked: it is fenced" in rollout.result().stdout
         power_on(GUESTS[27])
         await_boot(GUESTS[27])
-        await_hosts()
         until("it is begun again", lambda: "it is fenced" not in baton("rollout", "show", "with-faults").stdout, 120)
         say(gist(finished := roll_out()))
         assert finished.returncode == 0 and not writer.lost(27)
