@@ -78,3 +78,18 @@ Five more moves with 8 devices and five with 16 passed, before the driver's bett
 The guest kept its state, except where its only copy died, and each such restart was reported.
 A destination that lost its power around the grant left the guest paused until it was back, 49 and 60 s later, since no power device was set.
 A destination's copy is the only one from its claim, and starting the devices lengthens the time from there until the guest runs.
+
+## What an independent tester found
+
+| Find | How | What was done |
+| --- | --- | --- |
+| A reset that made a change of state fail left the device `RUNNING`, as mlx5's deferred reset does. Baton took that for the state in which the failure had left it, tried again, and would have run the guest with a blank device | By reading | A device that was stopped and is `RUNNING` after a failure has lost its state. In the lab the guest then boots again, and that is reported |
+| A dry run passed a guest whose devices take too long to stop, which with published figures is the usual case. Only its process knew their times | By reading | The process gives them when a dry run inspects it |
+| A driver that refused the state was sent it 27 times, and the migration ended as `deadline`, blaming the host's connection | In the lab | Open. The last failure now stands if the deadline falls in an attempt's first 3 s, but a QEMU takes longer to start. Counting `device` as `rejected` is counted would end it after four tries. That also changes what simulated devices' deaths lead to, and could not be put through the simulator in time |
+
+These held: a guest that rebooted in precopy moved at the second attempt; of two guests sent at once to a host with room for one, one went, as the dry run had said; no device
+had two guests after the agent was killed; and `explain` named the one device of three whose load was slow, by its slot.
+
+**The test for a load in the pause** can fail: the devices found one in each of plain QEMU's five long pauses, and in none of its three short ones. It is more lenient than the promise by two
+things. It counts from when the device stopped, a little after the vCPUs did. And it takes the quickest journey of any record for no time at all. The devices now also say how long before
+their stop the last load ended: with 16 devices the closest was 128 ms.

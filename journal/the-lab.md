@@ -40,3 +40,22 @@ Those numbers are too small to clear Baton, and neither cause has been found.
 | `compared-memory` | Spoiled. Three moves had equal memory, and the changed page was named, but the guest reset during the last of the four attempts that were meant to fail, or as it resumed |
 | `throttle` | Failed: the guest moved unthrottled, in a pause of 1.05 s of the 3 s allowed. So the scenario no longer tests the throttle, and needs a slower link |
 | `plain-qemu` | No reset in 12 moves, beside that one in 26 attempts by Baton |
+
+## An independent trial
+
+At 92ab9119 with two fixes, two labs at a time on 12 cores of which about half the time was stolen. A lab took up to four minutes to start, so scenarios ran one after another in labs that stayed up.
+
+**Baton no longer linked on Debian 13.** Its mold takes standard templates from whichever archive has them, which drew Protobuf's messages into `baton-beat`. Only the lab builds there.
+
+| Scenario | Result |
+| --- | --- |
+| `accelerators-beside-plain-qemu`, `compared-memory` | Passed |
+| `accelerators-move`, ten moves with 16 devices | Passed |
+| `accelerators-and-kills`, agents and QEMUs | Passed, in 24 trials. Two migrations failed after a restart on QEMU 10.0.13, whose guests cannot go to 11.1 |
+| `accelerators-in-trouble` | Four cases passed. The fifth found [an open bug](moving-vfio-devices.md#what-an-independent-tester-found), and that part is now an incident |
+| `throttle` | Spoiled. The guest was throttled for 76 s and moved, but reset at some time in those 200 s |
+| `rollout-with-faults` | Spoiled by a guest's reset, and then failed. Each time the guest whose host lost its power came back with its synced writes, and each time the new script was wrong about the end: a worker exits while its last host is fenced, and a cordoned host is not listed as just `up` |
+
+**The resets are the emulator's, at least in part.** Two Linux guests reset in about 600 s of Baton's copying, and none while plain QEMU copied one for 300 s. That looked bad for Baton. But at 2 MiB/s
+QEMU protects the guest's pages anew only every 12 s, and Baton does so each second. So `plain-qemu-with-a-dirty-log` has KVM log a guest's writes three times a second, with no migration. One of three guests
+reset, in 713 s in all. The rates are alike, but three resets cannot show that Baton adds none.
