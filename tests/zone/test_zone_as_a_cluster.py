@@ -60,22 +60,46 @@ def test_a_done_host_that_dies_takes_the_place_of_another_cells(zone, tmp_path):
         assert parts(zone)[1]["limits"]["max_hosts"] <= 1
 
 
-def test_a_host_that_a_restore_has_made_ready_again_waits_for_the_one_in_hand(zone, tmp_path):
-    def take():
-        return eventually(lambda: zone.run("rollout", "next", "k", status=None).stdout.split(), "a host")
+def take(zone):
+    return eventually(lambda: zone.run("rollout", "next", "k", status=None).stdout.split(), "a host")
 
+
+def restore_a_ready_host(zone, tmp_path):
+    """The zone's one place is then host-1's, whose lease this returns, and cell-0 has a ready host too."""
     zone.run("rollout", "start", "k", "host-0", "host-2", "host-1")
     eventually(lambda: parts(zone)[0]["counts"]["ready"], "a ready host")
     zone.cells[0].run("cluster", "backup", tmp_path / "backup")
-    while (taken := take())[0] != "host-1":
+    while (taken := take(zone))[0] != "host-1":
         zone.run("rollout", "done", "k", taken[0], "--lease", taken[1])
     store.restore(zone.cells[0], tmp_path / "backup")
     eventually(lambda: all(host["state"] == "UP" for host in zone.items("host", "list")), "the hosts")
     zone.run("rollout", "resume", "k")
     eventually(lambda: total(zone, "ready") == 2, "the backup's host")
+    return taken[1]
+
+
+def test_a_host_that_a_restore_has_made_ready_again_waits_for_the_one_in_hand(zone, tmp_path):
+    lease = restore_a_ready_host(zone, tmp_path)
     zone.run("rollout", "next", "k", status=1)
-    zone.run("rollout", "done", "k", "host-1", "--lease", taken[1])
-    take()
+    zone.run("rollout", "done", "k", "host-1", "--lease", lease)
+    take(zone)
+
+
+class OverTheLimit(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="open bug: a cell with no place still hands out one ready host", raises=OverTheLimit)
+@pytest.mark.parametrize("case", ["its own cell is asked", "the other cell is silent"])
+def test_it_also_waits_if_the_one_in_hand_is_not_seen(zone, tmp_path, case):
+    restore_a_ready_host(zone, tmp_path)
+    if case == "its own cell is asked":
+        taken = zone.cells[0].run("rollout", "next", "k", status=None).stdout
+    else:
+        with zone.without(1):
+            taken = zone.run("rollout", "next", "k", status=None).stdout
+    if taken:
+        raise OverTheLimit(taken)
 
 
 @pytest.mark.parametrize("kind", ["rollout", "drain"])
