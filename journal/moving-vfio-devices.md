@@ -85,7 +85,7 @@ A destination's copy is the only one from its claim, and starting the devices le
 | --- | --- | --- |
 | A reset that made a change of state fail left the device `RUNNING`, as mlx5's deferred reset does. Baton took that for the state in which the failure had left it, tried again, and would have run the guest with a blank device | By reading | A device that was stopped and is `RUNNING` after a failure has lost its state. In the lab the guest then boots again, and that is reported |
 | A dry run passed a guest whose devices take too long to stop, which with published figures is the usual case. Only its process knew their times | By reading | The process gives them when a dry run inspects it |
-| A driver that refused the state was sent it 27 times, and the migration ended as `deadline`, blaming the host's connection | In the lab | Open. The last failure now stands if the deadline falls in an attempt's first 3 s, but a QEMU takes longer to start. Counting `device` as `rejected` is counted would end it after four tries. That also changes what simulated devices' deaths lead to, and could not be put through the simulator in time |
+| A driver that refused the state was sent it 27 times, and the migration ended as `deadline`, blaming the host's connection | In the lab | `device` is now counted as `rejected` is, so the migration ends after four tries, with the device's reason |
 
 These held: a guest that rebooted in precopy moved at the second attempt; of two guests sent at once to a host with room for one, one went, as the dry run had said; no device
 had two guests after the agent was killed; and `explain` named the one device of three whose load was slow, by its slot.

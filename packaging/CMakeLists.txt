@@ -20,7 +20,7 @@ foreach(file README.md CHANGELOG.md examples/drain.py packaging/alerts.yml workl
              simulation/README.md src/control/README.md src/hypervisor/README.md src/migration/README.md
              src/qemu/README.md src/security/README.md src/storage/README.md src/store/README.md
              src/store/member/README.md src/transport/README.md tests/simulator/README.md tools/bench/README.md
-             tools/promise_check/README.md tools/promise_check/promises.md)
+             tools/promise_check/README.md tools/promise_check/promises.md tools/recorder/README.md)
   cmake_path(GET file PARENT_PATH folder)
   # Optional, since baton-core builds from a tree with no simulation/ or tests/.
   install(FILES ../${file} DESTINATION share/doc/baton/${folder} COMPONENT package EXCLUDE_FROM_ALL OPTIONAL)

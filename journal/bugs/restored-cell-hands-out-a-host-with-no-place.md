@@ -11,7 +11,14 @@ With every cell up, `rollout next` for the zone gives nothing until the others h
 **Cause.** A cell that is over its limit still hands out one ready host at a time, or a lowered limit would leave its ready hosts out for good. Only the command line extends "one at a time" to the zone.
 It leaves out a silent cell's leases, because they cannot be renewed; but one from `rollout next` lasts for an hour.
 
-**Open.** No fix has been tried. A cell could hand out no more hosts than it has places. Then a cell that has none, and has ready hosts, must be given one before any other cell's limit rises.
-Having the command line wait whenever a cell is silent would mend only the second way, and let one dead cell stop the others.
+**Fixed for the command line.** While any cell is silent, a cell hands out no more hosts than it has places. Only a cell with more ready hosts than places waits for the silent one.
 
-**Test.** `test_it_also_waits_if_the_one_in_hand_is_not_seen` is expected to fail in both ways. The test before it has the same steps without either trigger.
+**Open for a worker that asks the cell.** Three rules for the cell itself were worked through, and none was built:
+
+| The cell | Why not |
+| --- | --- |
+| Hands out no more than its `max_hosts` | After a limit is lowered from 4 to 2, each of two cells keeps its place unused for the other's excess. Both have a limit of 0, and nothing ends that |
+| Hands out no more than its accounts hold | That mends the case above. But with a limit of 1, the other cell keeps the only place unused for this cell's ready host, which waits for that place. Passing it on is the gift that [once covered two cells' excess](../cells.md#wrong-first-thoughts) |
+| Returns the backup's ready hosts to service | A worker may have had them since, so they may be half maintained |
+
+**Tests.** `test_it_also_waits_while_the_cell_that_has_the_place_is_silent`; and `test_it_also_waits_if_a_worker_asks_its_own_cell`, which is expected to fail.

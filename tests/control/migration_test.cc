@@ -343,6 +343,12 @@ TEST_F(MigrationTest, AChecksumFailureIsRetriedAFewTimes) {
   EXPECT_EQ(over.attempts(), 4);
 }
 
+TEST_F(MigrationTest, DevicesThatKeepRefusingTheStateAreNotTriedUntilTheDeadline) {
+  const Migration over = fail_until_over(migrate("vm"), v1::REASON_DEVICE);
+  EXPECT_EQ(over.failure().reason(), v1::REASON_DEVICE);
+  EXPECT_EQ(over.attempts(), 5);
+}
+
 TEST_F(MigrationTest, LegacyRegrowthIsRetriedForHalfTheDeadline) {
   const Migration over = fail_until_over(migrate("vm", "settings { deadline_ms: 20000 }"), v1::REASON_LEGACY_REGROWTH);
   EXPECT_EQ(over.failure().reason(), v1::REASON_LEGACY_REGROWTH);

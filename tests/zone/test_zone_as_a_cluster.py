@@ -85,20 +85,20 @@ def test_a_host_that_a_restore_has_made_ready_again_waits_for_the_one_in_hand(zo
     take(zone)
 
 
+def test_it_also_waits_while_the_cell_that_has_the_place_is_silent(zone, tmp_path):
+    restore_a_ready_host(zone, tmp_path)
+    with zone.without(1):
+        assert not zone.run("rollout", "next", "k", status=None).stdout
+
+
 class OverTheLimit(Exception):
     pass
 
 
 @pytest.mark.xfail(reason="open bug: a cell with no place still hands out one ready host", raises=OverTheLimit)
-@pytest.mark.parametrize("case", ["its own cell is asked", "the other cell is silent"])
-def test_it_also_waits_if_the_one_in_hand_is_not_seen(zone, tmp_path, case):
+def test_it_also_waits_if_a_worker_asks_its_own_cell(zone, tmp_path):
     restore_a_ready_host(zone, tmp_path)
-    if case == "its own cell is asked":
-        taken = zone.cells[0].run("rollout", "next", "k", status=None).stdout
-    else:
-        with zone.without(1):
-            taken = zone.run("rollout", "next", "k", status=None).stdout
-    if taken:
+    if taken := zone.cells[0].run("rollout", "next", "k", status=None).stdout:
         raise OverTheLimit(taken)
 
 

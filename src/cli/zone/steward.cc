@@ -105,9 +105,16 @@ bool may_hand_out_host(const std::string& cell, const Gathered<Rollout>& parts, 
     const auto is_free = [&](const v1::RolloutHost& host) {
       return is_ready(host) && host.worker().empty() && host.reason().empty();
     };
-    // A silent cell's leases cannot be renewed.
+    // A silent cell's leases cannot be renewed. But it may be using all its places, so this cell keeps to its own.
     if (parts.missing.contains(name)) continue;
-    held += std::ranges::count_if(part.hosts(), is_held);
+    const auto held_there = std::ranges::count_if(part.hosts(), is_held);
+    const uint32_t places = part.limits().max_hosts();
+    const bool has_no_place = part.counts().ready() > places && std::cmp_greater_equal(held_there, places);
+    held += held_there;
+    if (!parts.missing.empty() && has_no_place) {
+      if (name == cell) return false;
+      continue;
+    }
     if (first_with_a_host.empty() && part.state() == Rollout::RUNNING && std::ranges::any_of(part.hosts(), is_free))
       first_with_a_host = name;
   }

@@ -588,8 +588,9 @@ class Steering {
           fmt::format("; that was an earlier attempt, and time ran out as one to {} began", migration().destination()));
     }
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());
-    // Damage seldom comes twice. A host that rejects the state again will always do so.
-    if (reason == v1::REASON_CHECKSUM || (reason == v1::REASON_REJECTED && !has_untried_destination()))
+    // Damage seldom comes twice. A QEMU or a device that rejects the state again will always do so.
+    const bool is_rejected = reason == v1::REASON_REJECTED || reason == v1::REASON_DEVICE;
+    if (reason == v1::REASON_CHECKSUM || (is_rejected && !has_untried_destination()))
       record().set_checksum_failures(record().checksum_failures() + 1);
     if (is_last_word(ending)) return begin_cleanup();
     course_.inspect = was_turned_away(reason) && !ending.blameless();

@@ -1,5 +1,5 @@
 """A destination's devices will not load a guest's state, since their firmware differs and no vfio-tag says so. The migration
-is tried until its deadline, and unless that falls just as an attempt begins, it ends as `deadline`, which hides the cause.
+was tried until its deadline, and unless that fell just as an attempt began, it ended as `deadline`, which hid the cause.
 It should end before then, as `device`. With --control the firmware is the same."""
 
 import time
