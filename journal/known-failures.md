@@ -67,7 +67,7 @@ to Baton; those arguments are on paper. The README lists the open ones.
 | An operator can have credentials sent to any address | Open; no fix built | [Credentials](bugs/credentials-go-to-any-address.md) |
 | Floods; refused calls are not audited; no encryption at rest; open metrics | Refusals are logged. The rest is open, with no test and no fix tried | [Refusals](bugs/refused-calls-leave-no-trace.md) |
 | **Wrong answers** | | |
-| A VM lands on a cordoned host | Fixed; the migration may fail instead | [The attempts](bugs/late-attempt-lands-on-a-cordoned-host.md) |
+| A VM lands on a cordoned host | Fixed; the migration may fail instead. Open while its hosts hear from no controller | [The attempts](bugs/late-attempt-lands-on-a-cordoned-host.md) |
 | A restored cell hands out a host for which it has no place | Open; no fix tried | [The cause](bugs/restored-cell-hands-out-a-host-with-no-place.md) |
 | Notice is short on a host that joins later | Fixed | [Notice](bugs/notice-is-short-on-a-host-that-joins-later.md) |
 | A group is together unseen; an adopted VM has no policy | Fixed | [Groups](bugs/group-stays-together.md), [policies](bugs/adopted-vm-loses-its-policy.md) |
