@@ -5,7 +5,7 @@ No case lost data or ran a VM twice.
 
 ## What broke
 
-Each has a test that is expected to fail. No fix has been tried.
+Each has a test that is expected to fail. Only the first has had a fix, for one of its two ways.
 
 - **[A restored cell hands out a host for which it has no place](../bugs/restored-cell-hands-out-a-host-with-no-place.md)**, in 6 of 6 runs of each of two ways.
 - **A VM lands on a cordoned host if a controller is frozen.** With each of three frozen in turn, it did in 3 of 6 runs, and paused 1 to 2 s after the cordon was confirmed. Of two controllers, freezing the one that served both hosts did it in 3 of 3 runs, and freezing the other in none of 3.
