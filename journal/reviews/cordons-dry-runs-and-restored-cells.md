@@ -8,6 +8,7 @@ No case lost data or ran a VM twice.
 Each has a test that is expected to fail. Only the first has had a fix, for one of its two ways.
 
 - **[A restored cell hands out a host for which it has no place](../bugs/restored-cell-hands-out-a-host-with-no-place.md)**, in 6 of 6 runs of each of two ways.
+  With 02532f57 the way with a silent cell held in 2 of 2. The cost is that after a limit is lowered, a sound cell may hand out nothing while another is silent.
 - **A VM lands on a cordoned host if a controller is frozen.** With each of three frozen in turn, it did in 3 of 6 runs, and paused 1 to 2 s after the cordon was confirmed. Of two controllers, freezing the one that served both hosts did it in 3 of 3 runs, and freezing the other in none of 3.
   Hosts need no controller to hand a VM over, and these could not have heard. The host is not called safe to reboot meanwhile. A fix would have a cordon wait until the hosts of each arriving VM have heard of it,
   or have every pause wait for a controller.
