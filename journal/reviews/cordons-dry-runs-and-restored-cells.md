@@ -13,7 +13,8 @@ Each has a test that is expected to fail. Only the first has had a fix, for one 
   Hosts need no controller to hand a VM over, and these could not have heard. The host is not called safe to reboot meanwhile. A fix would have a cordon wait until the hosts of each arriving VM have heard of it,
   or have every pause wait for a controller.
 - **A dry run passes a guest that cannot move**, just after its agent and the controller have both restarted: 3 of 6 runs, and 0 of 12 with one restart or none. The next dry run was right.
-  By reading, an agent that has yet to adopt a VM answers for it as if it had no image and no process. It should give no answer until then.
+  By reading, the agent was suspected of answering before it had adopted the VM, but a fix of that changed nothing. The cause was in the controller: the first heartbeat that said how the process had started replaced all that
+  was known of the VM, and so erased what the inspection had just found. It now keeps that, and the test passes.
 
 Also, a cordon 2.5 s into a deadline of 6 s, while a device was at its first load of 4 s, led to a second attempt, which failed as `deadline` and not as `no_capacity`. The load's length was not yet known.
 

@@ -1,14 +1,10 @@
-"""A dry run asks a guest's agent what keeps the guest from moving, and that agent may have only just started."""
+"""A dry run reads what an inspection has found, while a restarted agent sends its first heartbeats."""
 
 import pytest
 from support.real_guests import PATIENT, Guest, fill_with_images, qemu_img
 
 
-class PassesWrongly(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="open bug: a new agent answers for a guest that it has yet to adopt", raises=PassesWrongly)
+@pytest.mark.timed
 def test_it_fails_for_a_missing_image_just_after_the_agent_and_the_controller_have_restarted(tmp_path, start_cluster):
     image = fill_with_images(tmp_path) / "db.qcow2"
     qemu_img("create", "-f", "qcow2", image, "8M")
@@ -22,5 +18,4 @@ def test_it_fails_for_a_missing_image_just_after_the_agent_and_the_controller_ha
         cluster.kill("host-0")
         cluster.kill("controller-0")
         cluster.run("up")
-        if cluster.run(*dry_run, status=None).returncode == 0:
-            raise PassesWrongly
+        cluster.run(*dry_run, status=1)

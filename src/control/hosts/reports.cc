@@ -45,7 +45,13 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
   for (const auto& report : heartbeat.vms()) {
     const Vm* vm = context_.fleet.vm(report.vm());
     if (!vm || !may_report_on(host, *vm)) continue;
-    if (!report.started_from().empty()) vms_[vm->name] = {report.started_from(), report.epoch()};
+    if (!report.started_from().empty()) {
+      // What an inspection has found stays, since a dry run may be about to read it.
+      OfVm& known = vms_[vm->name];
+      known.started_from = report.started_from();
+      known.epoch = report.epoch();
+      known.trouble.clear();
+    }
     // A destination's is in its migration's failure.
     if (!report.trouble().empty() && vm->owner == &host) vms_[vm->name].trouble = report.trouble();
     on_claim_report(host, *vm, report);
