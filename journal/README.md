@@ -135,7 +135,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [recent-reads](recent-reads.md): reads that skip the store, and what their token must name
 - [a-whole-zone](a-whole-zone.md): 100,000 hosts on 25 machines, what broke, and listing the store in slices
 - [cells](cells.md): one limit over control planes that share no store, and one plane against four
-- [a-zone-in-cells](a-zone-in-cells.md): 100,000 hosts as ten cells on 41 machines
+- [a-zone-in-cells](a-zone-in-cells.md): 100,000 hosts as ten cells, where their drain loses time, and a minute that was the runner's
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
 - [many-machines](many-machines.md): runs on 52, and what a real network does to short queues
 - [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)

@@ -76,12 +76,12 @@ The 1.31 and the 208 attempts did not come back on a quiet machine, so they were
 
 **What is not explained** is the 62 s. Stolen time is not the cause: `vmstat` showed 3 to 7% for the first 160 s of the 328, about as long as the fleet takes to start, and 0% from then on. The cores were 90 to 95% busy around the restart.
 The hosts were back as soon as at d6c496aa, and 25 s before the slowest client, so controllers were serving by then. That points to the API's path, or to the runner's clients, whose retries have changed since (below), more than to the reading of the store.
-The logs were not kept. Run `fleet-as-one` again, and compare each client's first answer with the time at which its controller began to serve.
+The logs were not kept. [It was the runner's clients](a-zone-in-cells.md#the-62-s).
 
-The restart and the size of a failure decide for cells, and until that minute is explained they do so from 10,000 hosts on. Nothing between 10,000 and 40,000 was measured. Cells cost machines and room, and drain about as fast.
+The restart and the size of a failure decide for cells, from 10,000 hosts on. Nothing between 10,000 and 40,000 was measured. Cells cost machines and room, and drain about as fast.
 
 **The runner needed two changes.** Cells name migrations by their own stores' revisions, so two can give the same name, and the history now says `CELL:NAME`. And with a cell dead for a minute, each of the
 hundreds of calls that waited for it tried again every 50 ms. That left the clients' process no time to finish a handshake once the cell was back, and the run hung. Waiting calls now share one rate of tries, and the first cell's
 clients have processes of their own.
 
-**For `zone.toml`**, give `--set cells=10 controllers=3`. In cells it has run only on one machine, with 8,000 hosts in five.
+`zone.toml` has since [run as ten cells](a-zone-in-cells.md).
