@@ -19,6 +19,9 @@ A test that fails even once is a bug, so each full run of `.ci/run` is listed he
 | f11886fc | Shared with builds, testers and the lab | `Real.TheProcessTellsTheNextAgentWhatItsGuestHasLostInTheMigration` | The product, by chance: [a migration began beside one that had failed](bugs/migration-begins-beside-a-failed-one.md) |
 | | | `test_it_carries_the_whole_manual_with_no_dead_link` | A journal entry had a link to a source file, which the package lacks |
 | | | `RealGuest.UntouchedMemoryThatQemuHasRead…`, under ThreadSanitizer | The product compared a page with zeros byte by byte, which is too slow there. It now calls `memcmp`. The run was stopped in this stage, at a load of 300 |
+| 5391a543 | Shared with the lab | None | It was stopped under ThreadSanitizer, before the fuzzers |
+| 170ac63c | By itself | The sanitizers' and the fuzzers' builds | The disk was full of other builds. A run needs about 15 GB |
+| bce6080e | New; shared with the lab and the recorder once the timed stage was over | `test_it_carries_the_whole_manual_with_no_dead_link` | Two pages had new links to the recorder's, which the package lacked. The run was stopped during the sanitizers' tests, for later code |
 
 ## Failures outside full runs
 
@@ -29,6 +32,8 @@ Each of these failed once at a load of 80 to 300, passed when it was run again, 
 - `stranger-stalls-an-agent`
 - `new-cap-outlasts-the-default-deadline`
 - `throttled-move-is-reported-as-a-short-pause` could not tell: its guest lost 0.5 s, and it needs over 1.
+
+`MonitorTest.SaysThatAQemuIsTooOldOrHasGone` failed once Baton read all three numbers of QEMU's version: its mock gave only two.
 
 Three more were traced. `test_no_cell_may_begin_a_host_while_a_lowered_limit_is_used_up` showed [a stale reading that undid a lowered limit](cells.md#wrong-first-thoughts). `test_flush_errors.py` could miss its own fault on a busy machine, and now holds a write until the pause. `test_pages.py` had one checksum mismatch, most likely from
 [a race in QEMU's emulator](bugs/emulator-loses-track-of-a-page.md). The first test of `test_fencing_runbook.py` failed once while its programs were being linked anew; its output was not kept.
