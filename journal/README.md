@@ -115,6 +115,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [the-lab](the-lab.md): KVM, NFS and real reboots with no hardware, and what Debian 13 took
 - [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped
 - [full-runs](full-runs.md): each full run of the tests, and what failed in it
+- [peak-audits](peak-audits.md): three audits of 2,000 migrations under faults, of which two broke rules on time
 - [the-manual](the-manual.md): pages by reader, what went beside the code, and why it is little shorter
 - [prior-art](prior-art.md): what QEMU, libvirt, KubeVirt and others do
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)
