@@ -56,12 +56,24 @@ TEST_F(MigrationTest, ItReleasesItsVmWhileItWaitsForADestinationThatIsAway) {
   EXPECT_THAT(call(&Api::get_vm, named("vm")), Fails(absl::StatusCode::kNotFound));
 }
 
-TEST_F(MigrationTest, AnAttemptToACordonedHostIsTheLastIfThereIsNoTimeForAnotherLikeIt) {
+TEST_F(MigrationTest, ALowMeasuredRateDoesNotMakeAnAttemptToACordonedHostTheLast) {
   host("a").backlog.set_bytes_per_s(1000);
-  for (const auto& [left, is_retried] : {std::pair{"590000", false}, {"200000", true}}) {
+  migrate("vm", "settings { deadline_ms: 600000 }");
+  wait(10s);
+  report_progress("vm", "total_bytes: 600000 tally { sent_bytes: 1 } left_bytes: 590000");
+  arm("vm");
+  wait(1s);
+  ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'").ok());
+  wait(100ms);
+  EXPECT_TRUE(record("vm").attempt().unwanted_ending().retry());
+}
+
+TEST_F(MigrationTest, AnAttemptToACordonedHostIsTheLastIfThereIsNoTimeForAnotherLikeIt) {
+  call(&Api::set_host_bandwidth, "selector { hosts: 'a' } bandwidth { cap_bytes_per_s: 1000000 }").value();
+  for (const auto& [left, is_retried] : {std::pair{"590000000", false}, {"200000000", true}}) {
     const std::string name = migrate("vm", "settings { deadline_ms: 600000 }");
     wait(10s);
-    report_progress("vm", std::string("total_bytes: 600000 tally { sent_bytes: 1 } left_bytes: ") + left);
+    report_progress("vm", std::string("total_bytes: 600000000 tally { sent_bytes: 1 } left_bytes: ") + left);
     arm("vm");
     wait(1s);
     ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'").ok());

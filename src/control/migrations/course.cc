@@ -434,9 +434,10 @@ class Steering {
   }
 
   // The least that another attempt would take, going by this one. A device that is still loading may add to it.
+  // Only a cap bounds its rate: a measured one may be low for a fault that has passed, or for this destination.
   std::optional<Duration> time_for_a_retry() {
     const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
-    const Rate rate = lower(reports_.link_rate(vm_.owner()), fleet_.host_cap(*fleet_.host(vm_.owner())));
+    const Rate rate = fleet_.host_cap(*fleet_.host(vm_.owner()));
     if (progress.attempt() != vm_.attempt().number() || progress.total_bytes() == 0 || !rate.known()) return {};
     // One that has only waited for its source's link has lost nothing.
     const Duration spent = progress.tally().sent_bytes() == 0 ? Duration{} : age();
