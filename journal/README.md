@@ -2,7 +2,7 @@
 
 One file for each decision: the problem, what was tried, the numbers, and what we got wrong. Most figures were taken on
 a 32-core machine that was busy with other work, and say so. Those from a quiet one are in [the results](../docs/results.md),
-and the older ones that some entries point to are in `git show 95ba386a:docs/results.md`.
+those of 0.3.0 in [older-figures](older-figures.md), and the still older ones that some entries point to in `git show 95ba386a:docs/results.md`.
 
 [bugs/](bugs/) has a file for each bug that was found once Baton was feature-complete: how it showed, its cause, its fix, its test, and
 what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, and [reviews/](reviews/) has the attempts to break the fixes.

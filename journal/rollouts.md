@@ -79,7 +79,7 @@ timed by itself. All of these ran on a 32-core machine that others kept busy (a 
 hosts, and those are the ones that it has just done. In the first real run a host lost about 0.15 s before its drain and 0.1 s after it. The rest is the copy, which took 3.5 s where
 the link allows about 2.6: four sources send to the four or five hosts that are done and have room, and each places all of its VMs before the next such host is back.
 
-With the order and the even ending below, three pairs on a quiet machine ([figures](../docs/results.md#rollouts)) met the targets, but were level with the script once, and 3% and 5% faster. So most of the
+With the order and the even ending below, three pairs on a quiet machine ([figures](older-figures.md#rollouts)) met the targets, but were level with the script once, and 3% and 5% faster. So most of the
 earlier lead in time was the busy machine. That file's hosts are nearly alike, so a wave has no straggler, and the order has little to choose from. The pauses' p99 is 4 to 8 ms longer than the script's; that was not traced.
 
 ## The order of hosts
