@@ -27,6 +27,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 **The drain**
 
 - [baseline](baseline.md): the commit that later ones are measured against
+- [final-figures](final-figures.md): the release against it and 0.3.0, and a fault test that failed
 - [leaving-congestion-to-the-kernel](leaving-congestion-to-the-kernel.md): the present transport, one window of rate times round trip, against four others
 - [where-the-time-goes](where-the-time-goes.md): the main job beside its limit, phase by phase, and what the hosts wait for
 - [where-a-full-drain-loses-time](where-a-full-drain-loses-time.md): the start, the middle and the end of `drain-2000`, and what did not speed it up

@@ -14,7 +14,7 @@ A fourth needs 32 cores that nothing else uses, which the shared machine cannot 
 
 ## The answers
 
-[The results](../docs/results.md#a-zone-of-100000-hosts) have the table. The second question's answer is yes, in both runs. The first's is no, and the third's is not known. No program was changed for any of this.
+[final-figures.md](final-figures.md#a-zone-of-100000-hosts) has the table. The second question's answer is yes, in both runs. The first's is no, and the third's is not known. No program was changed for any of this.
 
 The fleet started in about five minutes, and 5,000 places were dealt in proportion to the cells' work. The machines' clocks were kept together by chrony, so the checker allowed them 10 ms, not 50.
 Only the struck cell's controllers restarted, not all thirty. The reads that wait for that restart are 0.6% of its reads, so the p99 leaves them out; the slowest took 3.8 s.

@@ -6,31 +6,7 @@ drains a host on per-device acknowledgments, and its checker is shown to catch t
 It was not built to be slow. The link scheduler ([sharing-a-link.md](sharing-a-link.md)) was designed before the
 first byte moved, because it decides the shape of the agent, so the baseline already has it.
 
-## The release against it
-
-`drain-2000-2ms` at bce6080e, 0.3.0 and ab97478 took turns on a virtual machine of 32 AMD EPYC cores whose own host was busy. The build took 13 minutes, and each run lost 200 to 350 s of its cores.
-Today's runner refused ab97478, which has no `baton-disk`. So it ran under its own, which **has no delay**, and its figures are of an easier case. Time ran out before its third run.
-
-| Seed | Version | Drain over floor | Pause p50, p99 and longest, ms | CPU, s a GiB | Attempts lost | API p99, ms | Stolen, s |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 73001 | bce6080e | 1.623 | 19, 54, 84 | 36.9 | 1 | 648 | 286 |
-| | 0.3.0 | 2.166 | 20, 97, 155 | 49.7 | 110 | 780 | 351 |
-| | ab97478, no delay | 1.572 | 22, 280, **644** | 41.3 | | | 260 |
-| 73002 | bce6080e | 1.586 | 18, 54, 137 | 36.1 | 22 | 703 | 228 |
-| | 0.3.0 | 2.068 | 18, 92, 155 | 47.6 | 183 | 648 | 327 |
-| | ab97478, no delay | 1.784 | 21, 255, **438** | 44.9 | | | 200 |
-| 73003 | bce6080e | 1.617 | 18, 51, 154 | 37.0 | 22 | 867 | 225 |
-| | 0.3.0 | 1.989 | 18, 96, 238 | 47.6 | 111 | 714 | 267 |
-
-Both runs of ab97478 broke the pause budget, and do not count. The others kept every promise. Nearly all the attempts that bce6080e lost were withdrawn because a host "receives slowly",
-though no host had been made slow. Those of 0.3.0 were mostly links that could not be opened in time.
-
-Earlier runs of this round, which later ones replace in [the results](../docs/results.md#drains):
-
-- `slow-destination` at 773b8bbe took 1.77 times its floor on each of seeds 52001 to 52003, in turn with 0.3.0's 6.92, 6.90 and 6.90. Its rule then changed, and bce6080e takes the same.
-- `stuck-vms` at 773b8bbe, on the same seeds, emptied every host in 23.7, 20.0 and 19.6 s. Those runs do not count: the agent did not record the restarted VMs' shutdowns,
-  so the checker took them to be running twice. 504bc1bd records them.
-- With 43 s stolen, an earlier commit took 1.17 times the floor on `drain-2000-2ms`, and with over 100 s a still earlier one took up to 1.28.
+[final-figures.md](final-figures.md#the-main-number) times the release against it, under one runner.
 
 ## 2724b8d against it
 

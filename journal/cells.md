@@ -51,7 +51,7 @@ with no change to any command or check of names, and can also say "all but the d
 
 ## One plane against four cells
 
-[The results](../docs/results.md#as-four-cells) have the table, of one run of each case. It took two tries.
+[final-figures.md](final-figures.md#as-four-cells) has the table, of one run of each case. It took two tries.
 
 **The first try**, on seed 7101 and ae4c5c94, measured mostly the machine. It lost 2,838 s of processor time to its host during the run of one plane, which was stopped at 380 s, and 1,025 s during that of four cells.
 There the struck cell took 1.31 times its floor, and 208 attempts were lost. Only the run with a dead cell was quiet: the other three cells drained in 1.01 times their floors. There is no run without faults to hold

@@ -22,7 +22,7 @@
 ## A restore of 40,000 hosts
 
 **The problem.** After a restore, with 400 of 40,000 hosts away, a VM must be created and a host drained within 60 s.
-Nothing measured that, so workloads gained the action `restore`. [results.md](../docs/results.md#a-restore) has the figures.
+Nothing measured that, so workloads gained the action `restore`. [older-figures.md](older-figures.md#a-restore) has the figures.
 With the census (`d65fec1`), neither had happened after 185 s.
 
 - **The hosts that are away keep their VMs running.** Only their agents are killed. The service cannot tell the

@@ -92,3 +92,37 @@ them, not the default minute. Times count from the fault.
 | `storms/half-cut-off.toml`, with 2,000 hollow hosts, and with 12 real ones | In five minutes no cut, fence or restart (none). Every silent host was held as `partition` |
 
 Hollow hosts have a shell script for a fence agent, so this leaves out [what `fence_ipmilan` costs](../docs/fencing.md#devices).
+
+## A restore
+
+Commit 5165fc0, on an idle machine of 32 cores. `workloads/fleet-restore.toml` backs a fleet of 40,000 hollow hosts up, loses the store while 400 hosts go away, and
+restores it. These are the worst of three runs, with four controllers and no standby streams.
+
+| | Seconds |
+| --- | --- |
+| `baton cluster backup` | 13 |
+| `baton cluster restore` | 44 |
+| From then until a new VM runs | 11 |
+| Until every VM of a live host is listed as running | 37 |
+
+    scripts/workload workloads/fleet-restore.toml --out out
+
+## The rate of migrations
+
+Commit 2d6719e, with tiny VMs on 10,000 hosts: **one run** of each setting, on an idle machine of 32 cores. The planner completed 1,110 migrations a
+second with 150 at once, and 1,450 with 400. With more, they only took longer.
+
+    scripts/workload workloads/shapes/control-rate.toml --out out
+
+## The store
+
+Recorded in 70dbe52c, so from before values had checksums. `build/bin/store_bench`, with three members and TLS on one **shared machine**. Times are
+the range of five trials.
+
+| | Nearly empty | 300,000 keys of 300 bytes |
+| --- | --- | --- |
+| Writes stop when the leader is killed or frozen | 0.5 to 1.2 s | 0.5 to 0.9 s |
+| Writes stop when all are killed and started again | 1.2 to 1.6 s | 3.2 to 3.9 s |
+| A controller's first listing | | 2.4 s |
+
+One client commits 4,800 transactions a second at 2 ms each, 17,000 at 6 ms, and 27,000 at most.
