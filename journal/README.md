@@ -2,7 +2,7 @@
 
 One file for each decision: the problem, what was tried, the numbers, and what we got wrong. Most figures were taken on
 a 32-core machine that was busy with other work, and say so. Those from a quiet one are in [the results](../docs/results.md),
-and the older ones that some entries point to are in `git show 95ba386a:docs/results.md`.
+those of 0.3.0 in [older-figures](older-figures.md), and the still older ones that some entries point to in `git show 95ba386a:docs/results.md`.
 
 [bugs/](bugs/) has a file for each bug that was found once Baton was feature-complete: how it showed, its cause, its fix, its test, and
 what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, and [reviews/](reviews/) has the attempts to break the fixes.
@@ -27,6 +27,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 **The drain**
 
 - [baseline](baseline.md): the commit that later ones are measured against
+- [final-figures](final-figures.md): the release against it and 0.3.0, and a fault test that failed
 - [leaving-congestion-to-the-kernel](leaving-congestion-to-the-kernel.md): the present transport, one window of rate times round trip, against four others
 - [where-the-time-goes](where-the-time-goes.md): the main job beside its limit, phase by phase, and what the hosts wait for
 - [where-a-full-drain-loses-time](where-a-full-drain-loses-time.md): the start, the middle and the end of `drain-2000`, and what did not speed it up

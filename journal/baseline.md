@@ -6,6 +6,8 @@ drains a host on per-device acknowledgments, and its checker is shown to catch t
 It was not built to be slow. The link scheduler ([sharing-a-link.md](sharing-a-link.md)) was designed before the
 first byte moved, because it decides the shape of the agent, so the baseline already has it.
 
+[final-figures.md](final-figures.md#the-main-number) times the release against it, under one runner.
+
 ## 2724b8d against it
 
 Seeds 1401, 1402 and 1403, in turn, each commit under its own runner, on a virtual machine that ran nothing else (32 cores,
