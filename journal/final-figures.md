@@ -78,6 +78,8 @@ The drain emptied every host all the same. The logs were not kept, and the seed 
 The message comes from the rule of 70c6e518, which turns back a VM whose destination is cordoned. But the deadline is 120 s, the cordon comes at 30 s, and a VM has about 16 MiB.
 Our guess, from reading only, is that the time for a retry was worked out from a link rate that a fault had just lowered.
 
+**Fixed.** A unit test showed that a low measured rate does end a migration in this way, so only a cap now bounds that estimate. At e218d71b the same ten seeds exit 0, five at once. Runs of one seed differ, so that supports the guess and does not prove it.
+
 ## Real guests on a slow file server
 
 These are runs of `real-guests.toml` on a model of a file server with a delay of 10 ms (`--set storage.delay_ms=10 storage.requests_s=500`), one run each. The guests' own writes ask for 480 requests a second.

@@ -22,6 +22,8 @@ A test that fails even once is a bug, so each full run of `.ci/run` is listed he
 | 5391a543 | Shared with the lab | None | It was stopped under ThreadSanitizer, before the fuzzers |
 | 170ac63c | By itself | The sanitizers' and the fuzzers' builds | The disk was full of other builds. A run needs about 15 GB |
 | bce6080e | New; shared with the lab and the recorder once the timed stage was over | `test_it_carries_the_whole_manual_with_no_dead_link` | Two pages had new links to the recorder's, which the package lacked. The run was stopped during the sanitizers' tests, for later code |
+| bbd54f36; e218d71b from the models on | Shared with the recorder, except in the timed stage | `test_its_history_moves_with_it_and_a_session_outlasts…` | By chance. `vm restart` came a second after the agent's restart, and was refused because the VM's record had changed since it looked, as the API documents. The new agent's report of its run is the likely change. The test now asks once more after that refusal |
+| | | `test_any_two_nodes_are_one_round_trip_apart` | **Not traced, and open.** It tests the runner's emulated delay, and did not print its figures; it now does. Its limits are unchanged |
 
 ## Failures outside full runs
 

@@ -214,7 +214,8 @@ def test_any_two_nodes_are_one_round_trip_apart(isolated):
         pairs = (("a-0", "a-1"), ("a-0", "b-0"), ("a-0", "controller0"), ("controller0", "store0"))
         return [round_trips_ms(network, *pair, count=30)[0] for pair in pairs]
 
-    assert all(10 <= shortest < 11 for shortest in isolated(measure))
+    trips = isolated(measure)
+    assert all(10 <= shortest < 11 for shortest in trips), trips
 
 
 @needs_root
