@@ -93,3 +93,7 @@ had two guests after the agent was killed; and `explain` named the one device of
 **The test for a load in the pause** can fail: the devices found one in each of plain QEMU's five long pauses, and in none of its three short ones. It is more lenient than the promise by two
 things. It counts from when the device stopped, a little after the vCPUs did. And it takes the quickest journey of any record for no time at all. The devices now also say how long before
 their stop the last load ended: with 16 devices the closest was 128 ms.
+They also found the load of each device that has no precopy, under Baton, and `accelerators-that-differ` now demands that.
+
+**But `accelerators-move` has not been seen to catch a wrong gate.** A build that acknowledged a batch before loading it passed the two moves for which there was time. On that crowded machine the memory took
+so long that loads of 0.5 s had ended 10 s or more before the stop anyway. The moves with an undone pause, where the load is all that is left, were not reached. A load that outlasts the copy would make every move count.

@@ -52,10 +52,21 @@ At 92ab9119 with two fixes, two labs at a time on 12 cores of which about half t
 | `accelerators-beside-plain-qemu`, `compared-memory` | Passed |
 | `accelerators-move`, ten moves with 16 devices | Passed |
 | `accelerators-and-kills`, agents and QEMUs | Passed, in 24 trials. Two migrations failed after a restart on QEMU 10.0.13, whose guests cannot go to 11.1 |
-| `accelerators-in-trouble` | Four cases passed. The fifth found [an open bug](moving-vfio-devices.md#what-an-independent-tester-found), and that part is now an incident |
+| `accelerators-in-trouble` | Four cases passed. The fifth found [a bug](moving-vfio-devices.md#what-an-independent-tester-found), and that part is now an incident |
 | `throttle` | Spoiled. The guest was throttled for 76 s and moved, but reset at some time in those 200 s |
 | `rollout-with-faults` | Spoiled by a guest's reset, and then failed. Each time the guest whose host lost its power came back with its synced writes, and each time the new script was wrong about the end: a worker exits while its last host is fenced, and a cordoned host is not listed as just `up` |
 
 **The resets are the emulator's, at least in part.** Two Linux guests reset in about 600 s of Baton's copying, and none while plain QEMU copied one for 300 s. That looked bad for Baton. But at 2 MiB/s
 QEMU protects the guest's pages anew only every 12 s, and Baton does so each second. So `plain-qemu-with-a-dirty-log` has KVM log a guest's writes three times a second, with no migration. One of three guests
 reset, in 713 s in all. The rates are alike, but three resets cannot show that Baton adds none.
+
+**On 03d12d68**, built on Debian 12 and given its libraries on the hosts with 13, there was time for a few more. The machine was as crowded.
+
+| Scenario | Result |
+| --- | --- |
+| `refused-device-state-ends-as-a-deadline` | The bug is gone: it ended as `device` after four attempts, and named the device and `vfio-tag` |
+| `accelerators-that-differ`: no precopy, and slow to stop | Passed. The dry run passed a budget of 10 s and refused one of 2 s, as the migration then did |
+| `compare-memory-fails-under-kvm`, `replaced-image`, `unsafe-mount` | Passed |
+| `rollout-with-faults`, `drains` | Ended by hand, for lack of time. So the first has never passed, and its corrected ending has never run |
+
+Not run on this code: the other scenarios and incidents, the 300 moves, power cuts in a move with accelerators, and the case of `accelerators-in-trouble` that has a `vfio-tag`.
