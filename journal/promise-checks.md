@@ -1,7 +1,7 @@
 # The checks of the promises
 
 Every run of `scripts/check-promises` and `scripts/audit` up to 0.1.0, and how each promise stood then. "Open" and "Now" mean at that time.
-[The checks' page](../tools/promise_check/README.md) has today's state. Later rounds are at the end: [on 8fa667c](#a-later-round-on-8fa667c), [on 0.4.0](#a-round-on-040-at-c35d742d), and [with a zone](#a-zone-in-the-recorder-on-92ab9119).
+[The checks' page](../tools/promise_check/README.md) has today's state. Later rounds are at the end: [on 8fa667c](#a-later-round-on-8fa667c), [on 0.4.0](#a-round-on-040-at-c35d742d), [with a zone](#a-zone-in-the-recorder-on-92ab9119), and [the last](#the-last-check-on-03d12d68-and-e218d71b).
 
 ## The runs
 
@@ -248,3 +248,46 @@ No zone exceeded its limit, every halt that could be judged had spread, and no a
 | `--store-mistakes` | 20 runs from 1410000001 | 10,000 seeds | None |
 
 A core ran about 160 migrations a second, 122 with rollouts, or 3.5 seeds that lose records.
+
+## The last check, on 03d12d68 and e218d71b
+
+The two differ in one line of the controller. Each seed was new and ran once, beside the project's full test run, at a load of 17 to 270 on 32 cores. Every run of the recorder had three real guests in each cluster.
+
+| Commit | Run | Seed | Rules that broke |
+| --- | --- | --- | --- |
+| 03d12d68 | `cells` | 1402001 | 1 below |
+| 03d12d68 | `upgrade` | 1402002 | None |
+| 03d12d68 | `all` | 1402003 | 2, 3 |
+| e218d71b | `cells` | 1403001 | 1, 4 |
+| e218d71b | `last-resorts`, `restores`, `storage` | 1403002, 1403003, 1403004 | None |
+| e218d71b | `upgrade` | 1403005 | 5 |
+| e218d71b | `all` | 1403007 | 6 |
+| e218d71b | `rollbacks`, after one storm | 1403009 | None |
+| e218d71b | `check-promises` | 1403006, 1403008 | None. Neither had a case of P23 |
+
+Nothing confirmed was lost, and no VM ran twice. No zone exceeded its limit, every halt that could be judged had spread, and no answer lacked a cell without saying so.
+
+1. `a_zones_rollout_maintains_every_host`. **Neither rollout ended.** Each had one host of 21 blocked, with a true reason. In the first, a VM whose devices keep regrowing was on a legacy host, and was refused 20 times.
+   In the second, a group of four that spreads over racks had one VM in each of the four racks, and the host was alone in its rack. Baton promises to move neither, so the rule asks too much of this workload, which is that of
+   `--mix rollout`. It is unchanged. Of six runs of `cells`, only 1401004 ended its rollout, and none was free of broken rules.
+2. `each_migration_is_counted_once`. **A bug, and open.** The controllers counted 33 failures, and 32 were listed. The planner was frozen for 7 s, its successor ended a migration and counted it, and the first counted
+   one more of that reason as it thawed. By the code, a planner notes a migration as its own to count when it sends the ending, and keeps that note if the write fails. It was seen once, too late for a fix or a test.
+3. `late_requests_are_refused`. A late `RevokeCertificate` asked for what was so already, which the manual allows.
+4. `watches_miss_no_ending`. The watch that we looked at lasted 1.3 s, at a load of about 200. That looks like the slow client of the round before, but was not traced.
+5. `every_pause_fits`. A real guest's undone pause took 176 ms of 100, at a load of over 220.
+6. The emulator's assertion again, which broke three rules: the same guest with two processors, 2.3 s into a boot, with no fault of its host. So it came in two of the 15 runs of these two rounds, both times during a boot.
+
+| The simulator | Commit | Seeds, in runs that begin 100,000 apart | Covered | Failures |
+| --- | --- | --- | --- | --- |
+| Ordinary | 03d12d68 | 7 runs from 1550000001 | 119,735 migrations | None |
+| Ordinary | e218d71b | 10 runs from 1650000001 | 171,501 migrations | **1650500156** |
+| `--rollouts` | 03d12d68 | 7 runs from 1530000001 | 55,238 migrations | None |
+| `--rollouts` | e218d71b | 8 runs from 1630000001 | 106,406 migrations | None |
+| `--store-mistakes` | 03d12d68 | 9 runs from 1510000001 | 1,800 seeds | None |
+| `--store-mistakes` | e218d71b | 11 runs from 1610000001 | 2,750 seeds | None |
+
+In 1650500156 an easy VM was still being copied after 6 calm seconds. Its host sent about 380 KB/s, named the network as its limit, and saw round trips of 35 ms where the least was under 1 ms. Why was not traced.
+The seed fails in the same way on 92ab9119. It is open.
+
+**The goals were missed.** They were 5 million migrations, a million with rollouts and 20,000 seeds that lose records, which take about 13 core-hours. With the round before, the searches covered 770,172, 383,540 and 14,550.
+The recorder's other mixes were not run.
