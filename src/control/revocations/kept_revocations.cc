@@ -19,7 +19,7 @@ Names lines_of(const std::string& list) {
 
 }  // namespace
 
-KeptRevocations::KeptRevocations(Context& context, RevocationFile* file)
+KeptRevocations::KeptRevocations(Context& context, KeptFile* file)
     : context_(context),
       file_(file),
       alarm_(context.timers, [this] { on_alarm(); }),

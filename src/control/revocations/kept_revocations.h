@@ -12,7 +12,7 @@ namespace baton::control {
 
 class KeptRevocations : public Fleet::Listener {
  public:
-  KeptRevocations(Context& context, RevocationFile* file);
+  KeptRevocations(Context& context, KeptFile* file);
 
   // Calls `then` once the disk has all that the mirror has now, or with the reason why it does not.
   void when_saved(std::function<void(const absl::Status&)> then);
@@ -32,7 +32,7 @@ class KeptRevocations : public Fleet::Listener {
   void answer_waiters();
 
   Context& context_;
-  RevocationFile* const file_;
+  KeptFile* const file_;
   Alarm alarm_;
   LostRevocations lost_{context_};
   // The last run's list, until the store has all of it.

@@ -9,7 +9,7 @@
 
 namespace baton::control {
 
-class StateDirectory final : public RevocationFile {
+class StateDirectory final : public KeptFile {
  public:
   // Makes the directory if it is missing. Throws std::runtime_error if this user may not write there.
   StateDirectory(CoreThread& core, const std::filesystem::path& directory, const ClusterId& cluster);

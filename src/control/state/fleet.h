@@ -40,6 +40,8 @@ struct Vm {
   std::string name;
   cluster::VmRecord record;
   Revision revision = 0;
+  // Since this one, the record has changed only by its owner's reports that the same process runs.
+  Revision same_since = 0;
   Bytes size;
   Resources resources;
   Likeness likeness;

@@ -24,6 +24,8 @@ struct Options {
   std::string seal_key;
   // What its last run saved: see revocations/kept_revocations.h.
   std::string kept_revocations;
+  // Likewise: see restore/kept_stops.h.
+  std::string kept_stops;
   // The same for controllers whose monotonic clock is the same, as on one machine until it reboots. 0 if unknown.
   uint64_t steady_clock = 0;
   // Migrations under way at once, in the whole fleet.

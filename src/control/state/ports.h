@@ -67,11 +67,11 @@ class Observer {
   virtual void on_cluster_too_old(std::string_view /*why*/) {}
 };
 
-// Where a controller keeps its revocations, for Options::kept_revocations of its next run.
-class RevocationFile {
+// A file on a controller's own disk, for Options::kept_revocations or kept_stops of its next run.
+class KeptFile {
  public:
-  virtual ~RevocationFile() = default;
-  // Replaces the list. `done` is called once that would outlast a power cut, or with what went wrong.
+  virtual ~KeptFile() = default;
+  // Replaces what it holds. `done` is called once that would outlast a power cut, or with what went wrong.
   virtual void save(std::string list, std::function<void(const std::string& error)> done) = 0;
 };
 
@@ -105,9 +105,10 @@ struct Ports {
   Network& network;
   Observer& observer;
   // Null without TLS.
-  RevocationFile* revocation_file = nullptr;
+  KeptFile* revocation_file = nullptr;
   // Without it, only operators fence.
   PowerDevices* power = nullptr;
+  KeptFile* stop_file = nullptr;
 };
 
 }  // namespace baton::control
