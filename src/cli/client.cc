@@ -106,6 +106,12 @@ Client::Client(const Access& access, Duration patience)
   dial(0);
 }
 
+std::optional<std::string> Client::note_if_pending(const grpc::ClientContext& context, const grpc::Status& status) {
+  std::optional<std::string> name = trailer(context, "baton-pending");
+  if (name) fmt::print(stderr, "baton: {}\n", status.error_message());
+  return name;
+}
+
 void Client::read_certificates() {
   security::Edition edition = certs_.empty() ? "" : security::edition_of(certs_);
   credentials_ = credentials_in(certs_);

@@ -59,6 +59,19 @@ class Client {
     return response;
   }
 
+  // For a command that goes on to wait for the outcome. If the change is pending, the answer has only a name.
+  template <typename Request, typename Response>
+  Response call_until_stored(Method<Request, Response> method, const Request& request) {
+    Response response;
+    retry([&](Stub& stub, grpc::ClientContext& context) {
+      const grpc::Status status = with_recency(context, [&] { return (stub.*method)(&context, request, &response); });
+      const std::optional<std::string> name = note_if_pending(context, status);
+      if (name) response.set_name(*name);
+      return name ? grpc::Status::OK : status;
+    });
+    return response;
+  }
+
   template <typename Response>
   Response get(Method<v1::GetRequest, Response> method, const std::string& name) {
     v1::GetRequest request;
@@ -98,6 +111,8 @@ class Client {
  private:
   using Attempt = std::function<grpc::Status(Stub&, grpc::ClientContext&)>;
 
+  // Tells the user, and returns the name of what the call made or changed.
+  static std::optional<std::string> note_if_pending(const grpc::ClientContext& context, const grpc::Status& status);
   void read_certificates();
   // A command can outlive its certificate. Returns whether the files have been replaced by ones that can be used.
   bool read_replaced_certificates();

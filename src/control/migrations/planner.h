@@ -113,7 +113,7 @@ class Planner : public Fleet::Listener {
   // The VMs whose queued migrations the fleet's limit held back at their last review; and see keep_places().
   LimitLine queued_line_;
   LimitLine drain_line_;
-  // Migrations that a write of this planner's ends, or may have. Only the mirror is sure to learn whether it did.
+  // The endings that this planner has written, or may have. Only the mirror is sure to learn whether it did.
   Names ending_;
   // By VM: the completed migration whose source has yet to send its tally.
   std::map<std::string, std::string> untallied_;

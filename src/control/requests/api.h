@@ -35,6 +35,8 @@ using WatchId = Id<struct WatchTag, uint64_t>;
 
 // A status that refuses a call for overload has this payload: the milliseconds to wait before trying again.
 inline constexpr char kRetryAfterMs[] = "retry-after-ms";
+// One that says that a change is stored, but does not hold yet, has this too: the name of what was made or changed.
+inline constexpr char kPending[] = "baton-pending";
 
 struct Parts;
 

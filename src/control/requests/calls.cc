@@ -17,6 +17,9 @@ constexpr size_t kMostInFlight = 20'000;
 constexpr size_t kLongestKey = 200;
 constexpr Duration kKeepTrying = 8s;
 constexpr Duration kPlanAgainAfter = 100ms;
+// A caller hears that its change is pending before the command line's first try runs out.
+constexpr Duration kLongestWaitToHold = 1s;
+constexpr Duration kFirstLookAfter = 2ms;
 constexpr char kNotYet[] = "not-yet";
 // A refusal may quote its request, and every controller keeps it for a day.
 constexpr size_t kLongestRefusal = 2000;
@@ -52,6 +55,15 @@ std::set<uint64_t> hashes_of(const Calls::Subjects& subjects) {
 
 absl::Status unconfirmed() {
   return absl::UnavailableError("the store did not confirm the change; repeat the call with the same key");
+}
+
+absl::Status is_pending(const cluster::Receipt& receipt, const std::string& awaited) {
+  absl::Status status = ask_again(
+      fmt::format("{} of {} is stored, but is pending: {}. It needs no other call, and a repeat with the same key "
+                  "succeeds once it holds",
+                  receipt.entry().call(), receipt.entry().subject(), awaited));
+  status.SetPayload(kPending, absl::Cord(receipt.names().empty() ? "" : receipt.names(0)));
+  return status;
 }
 
 absl::Status too_large() {
@@ -173,7 +185,7 @@ void Calls::when_fresh(std::function<void(const absl::Status&)> then) {
   });
 }
 
-void Calls::run(Request request, Plan plan, Reply<cluster::Receipt> done) {
+void Calls::run(Request request, Plan plan, Awaited awaited, Reply<cluster::Receipt> done) {
   if (request.key.size() > kLongestKey) {
     return done(absl::InvalidArgumentError(fmt::format("an idempotency key may be {} bytes at most", kLongestKey)));
   }
@@ -181,8 +193,37 @@ void Calls::run(Request request, Plan plan, Reply<cluster::Receipt> done) {
   if (!repeatable) {
     request.key = context_.new_name(fmt::format("{}-{:x}", context_.options.name, context_.options.instance));
   }
+  if (awaited) done = once_it_holds(std::move(awaited), std::move(done));
   try_change(std::make_shared<Change>(Change{std::move(request), std::move(plan), std::move(done),
                                              context_.now() + kKeepTrying, queue_.running_for(), repeatable}));
+}
+
+// An attempt that reached the store just ahead of the change may not be in the mirror yet.
+Reply<cluster::Receipt> Calls::once_it_holds(Awaited awaited, Reply<cluster::Receipt> done) {
+  return [this, awaited = std::move(awaited), done = std::move(done)](const absl::StatusOr<cluster::Receipt>& receipt) {
+    if (!receipt.ok()) return done(receipt);
+    ++in_flight_;
+    barrier_.await([this, pending = Pending{*receipt, awaited, done, context_.now()}](bool fresh) {
+      if (fresh) return look_at(pending);
+      --in_flight_;
+      pending.done(is_pending(pending.receipt, "this controller has lost touch with the store"));
+    });
+  };
+}
+
+void Calls::look_at(Pending pending) {
+  const std::string awaited = pending.awaited(pending.receipt);
+  const Duration waited = context_.now() - pending.since;
+  if (!awaited.empty() && waited < kLongestWaitToHold) {
+    pending_.push_back(std::move(pending));
+    return pending_alarm_.ring_within(std::min(kFirstLookAfter + waited / 4, kLongestWaitToHold - waited));
+  }
+  --in_flight_;
+  awaited.empty() ? pending.done(pending.receipt) : pending.done(is_pending(pending.receipt, awaited));
+}
+
+void Calls::look_at_pending() {
+  for (Pending& pending : std::exchange(pending_, {})) look_at(std::move(pending));
 }
 
 void Calls::try_change(const std::shared_ptr<Change>& change) {

@@ -55,12 +55,15 @@ class Calls {
   };
   // Decides from the mirror. It is called again after a conflict, and for a while if it answers not_yet().
   using Plan = std::function<absl::StatusOr<Write>()>;
+  // Says what could still act against a change that is stored, going by a mirror that has the change. Empty: nothing.
+  using Awaited = std::function<std::string(const cluster::Receipt&)>;
 
   Calls(Context& context, Barrier& barrier)
       : context_(context),
         barrier_(barrier),
         queue_(context.timers),
-        alarm_(context.timers, [this] { try_waiting(); }) {}
+        alarm_(context.timers, [this] { try_waiting(); }),
+        pending_alarm_(context.timers, [this] { look_at_pending(); }) {}
 
   CallQueue& queue() { return queue_; }
 
@@ -95,9 +98,10 @@ class Calls {
   }
 
   // `answer` makes the response from the receipt's names, whether the change was made now or by an earlier call.
+  // Either way it is not called while anything is `awaited`. If that lasts, the call is answered as pending.
   template <typename Response>
-  void change(Request request, Reply<Response> reply, Plan plan, auto answer) {
-    run(std::move(request), std::move(plan),
+  void change(Request request, Reply<Response> reply, Plan plan, auto answer, Awaited awaited = {}) {
+    run(std::move(request), std::move(plan), std::move(awaited),
         [reply = std::move(reply), answer = std::move(answer)](const absl::StatusOr<cluster::Receipt>& receipt) {
           if (!receipt.ok()) return reply(receipt.status());
           if constexpr (requires { answer(receipt->names(), *receipt); }) {
@@ -121,6 +125,13 @@ class Calls {
     bool outcome_unknown = false;
   };
 
+  struct Pending {
+    cluster::Receipt receipt;
+    Awaited awaited;
+    Reply<cluster::Receipt> done;
+    Time since;
+  };
+
   // A caller that repeats its call under the same key may have read the resource again meanwhile.
   static auto without_etags(auto message) {
     if constexpr (requires { message.clear_etag(); }) message.clear_etag();
@@ -132,7 +143,10 @@ class Calls {
   // Of the store, as far as this controller knows it.
   bool has_passed_through(const ReadToken& token) const;
   bool is_recent_enough(const Recency& recency) const;
-  void run(Request request, Plan plan, Reply<cluster::Receipt> done);
+  void run(Request request, Plan plan, Awaited awaited, Reply<cluster::Receipt> done);
+  Reply<cluster::Receipt> once_it_holds(Awaited awaited, Reply<cluster::Receipt> done);
+  void look_at(Pending pending);
+  void look_at_pending();
   void try_change(const std::shared_ptr<Change>& change);
   void try_waiting();
   void on_no_plan(const std::shared_ptr<Change>& change, const absl::Status& why);
@@ -144,6 +158,8 @@ class Calls {
   size_t in_flight_ = 0;
   std::vector<std::shared_ptr<Change>> waiting_;
   Alarm alarm_;
+  std::vector<Pending> pending_;
+  Alarm pending_alarm_;
 };
 
 // What deleting a VM or ending a copy decides. There may soon be no record to show it.

@@ -82,7 +82,7 @@ struct Rollout {
   mutable LastDue last_due;
 
   const v1::Rollout& stored() const { return record.rollout(); }
-  // HALTED is never stored. It follows from the steps, so it holds from the very write that fails a host.
+  // Failures halt it without a change of its stored state, so that a higher limit on them can end the halt.
   v1::Rollout::State state() const;
   uint32_t failures() const;
   bool is_over() const { return stored().state() >= v1::Rollout::FINISHED; }

@@ -55,6 +55,8 @@ class Source {
   // From the loss of a link until the destination has answered on a new one.
   bool interrupted() const { return interruption_ && stage_ == Stage::kPrecopy; }
   bool wants_arm() const { return wants_arm_ && !armed_ && !ending_; }
+  // Unless the VM's process is timing a pause by a budget that has since been lowered.
+  bool keeps_to_its_record() const { return stage_ < Stage::kGranted && excess_budget() == Duration::zero(); }
   // From when it has seen the record armed, after which a recovery has to wait for the destination anyway.
   bool wants_claim() const { return wants_claim_; }
   const claims::Holder& receiver() const { return receiver_; }
@@ -125,6 +127,7 @@ class Source {
   struct Pause {
     Time began{};
     Duration trip_before{};
+    Duration lost_before{};
     // How much sooner than usual the watchdog is to end it.
     Duration margin{};
     bool is_counted_as_lost = false;
@@ -158,6 +161,11 @@ class Source {
   Duration guest_lost() const { return limits_.lost_earlier + convergence_.guest_lost(); }
   // By then the watchdog has ended the pause, unless the VM's process is not running.
   Time pause_is_over_at() const { return pause_->began + limits_.pause_budget + host_.tick; }
+
+  // By how much the budget of the pause under way is more than the record now allows.
+  Duration excess_budget() const;
+  // When this agent ends such a pause, since the watchdog would be too late.
+  Time cut_short_at() const;
 
   void on_accept(const peer::Accept& accept, Actions& actions);
   void interrupt(Time now, const std::string& why, Actions& actions);

@@ -106,6 +106,7 @@ grpc::Status to_grpc(const absl::Status& status, grpc::CallbackServerContext& co
   if (const auto hint = status.GetPayload(kRetryAfterMs)) {
     context.AddTrailingMetadata("grpc-retry-pushback-ms", std::string(*hint));
   }
+  if (const auto name = status.GetPayload(kPending)) context.AddTrailingMetadata(kPending, std::string(*name));
   return to_grpc(status);
 }
 
