@@ -22,6 +22,9 @@ Duration wait_to_restart(const Vm& vm, const Drain& drain, const Context& contex
 // For one that is queued.
 Duration wait_for_schedule(const Vm& vm, const cluster::MigrationRecord& migration, const Context& context);
 
+// For a VM that has changed hosts. What is planned for the new one was not shown to it before.
+void renew_notice(cluster::VmRecord& vm, const Context& context);
+
 // A VM for whose sake the rollout should not begin this host yet, or null. It waits until all the VMs may move, unless
 // their windows never coincide.
 const Vm* vm_not_yet_due(const Host& host, const Rollout& rollout, const Context& context);
@@ -51,7 +54,7 @@ struct NextMove {
   Duration wait{};
   v1::MoveMethod method = v1::METHOD_LIVE;
 };
-// The soonest, if there are several.
+// If there are several: a restart, which has a notice of its own, or else the soonest.
 std::optional<v1::PlannedMove> planned_move_of(const Vm& vm, const std::function<NextMove(const Drain&)>& next_move_in,
                                                const Context& context);
 // Such as "the notice or window of VM web-0 allows no move before 2027-01-09 02:00 UTC".
