@@ -6,12 +6,13 @@ import pytest
 
 pytest.register_assert_rewrite("support")
 
-from support import scheduling
+from support import failures, scheduling
 from support.cluster import Cluster
 
 
 def pytest_configure(config):
     config.pluginmanager.register(scheduling)
+    config.pluginmanager.register(failures)
 
 
 @pytest.fixture

@@ -9,6 +9,7 @@ from support.cluster import PROGRAMS, REPOSITORY, environment
 
 
 @pytest.mark.timed
+@pytest.mark.under_faults
 def test_every_promise_holds_under_overlapping_faults(tmp_path):
     command = [REPOSITORY / "scripts/audit", "--seed", "1", "--seconds", "20", "--out", tmp_path]
     done = subprocess.run(command, capture_output=True, text=True, env=environment(BATON_BIN=str(PROGRAMS)))

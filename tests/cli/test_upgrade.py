@@ -6,7 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from support.cluster import SMALL, Cluster, eventually
-from support.releases import LAST_RELEASE, needs_release, programs_of
+from support.releases import LAST_RELEASE, from_each_release, needs_release, programs_of
 from support.store import await_log
 from support.upgrade import command_line_of, install, upgrade, upgrade_host, upgrade_store
 
@@ -32,9 +32,9 @@ def keep_writing(cluster, vm, stop):
             return confirmed
 
 
-@needs_release(LAST_RELEASE)
-def test_no_vm_restarts_or_loses_a_write():
-    released = programs_of(LAST_RELEASE)
+@from_each_release
+def test_no_vm_restarts_or_loses_a_write(release):
+    released = programs_of(release)
     stop = threading.Event()
     with contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
         with command_line_of(released):

@@ -38,6 +38,7 @@ def test_the_simulator_catches(name, tmp_path):
 
 
 @pytest.mark.timed
+@pytest.mark.under_faults
 @needs_root
 @pytest.mark.parametrize("name", FOR_THE_RUNNER)
 def test_the_runners_checker_catches(name, tmp_path):

@@ -10,6 +10,7 @@ from workload import schema
 
 @pytest.mark.timed
 @needs_root
+@pytest.mark.under_faults
 def test_no_synced_write_is_lost_when_qemu_or_its_watchdog_is_killed_in_each_phase_of_a_drain(tmp_path):
     cells = set(itertools.product(schema.GUEST_KILLS, schema.ROLES, schema.PHASES))
     faults = ", ".join(f"{{kind='{kind}', target='{role}', phase='{phase}'}}" for kind, role, phase in sorted(cells))

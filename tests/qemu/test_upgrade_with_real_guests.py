@@ -11,19 +11,12 @@ import pytest
 from reproductions.rig.powered_site import Site
 from support.cluster import PATIENCE_S, SMALL, Cluster, eventually
 from support.real_guests import Guest, fill_with_images, own_network, qemu_img
-from support.releases import LAST_RELEASE, TOO_OLD, needs_release, programs_of
+from support.releases import TOO_OLD, from_each_release, needs_release, programs_of
 from support.store import restore
 from support.upgrade import command_line_of, install, upgrade_control_plane, upgrade_host
 
 HOSTS = ("host-0", "host-1", "host-2")
 PATIENT = ("--pause-budget", "20s", "--deadline", "10m")
-
-pytestmark = needs_release(LAST_RELEASE)
-
-
-@pytest.fixture
-def release():
-    return LAST_RELEASE
 
 
 @pytest.fixture
@@ -79,6 +72,7 @@ def assert_every_write_outlives_a_cut_of_host_0(old):
     assert [site.read(f"of-{host}", 1) for host in HOSTS] == [11, 11, 11]
 
 
+@from_each_release
 def test_guests_run_on_and_keep_their_disks_and_a_host_is_still_fenced_through_its_device(old):
     site = old.site
     upgrade_control_plane(site)
@@ -104,14 +98,15 @@ def keep_talking(connection, stop):
             return value
 
 
-def test_a_connection_to_a_busy_guest_outlasts_the_upgrade_and_moves_between_both_releases(tmp_path):
+@from_each_release
+def test_a_connection_to_a_busy_guest_outlasts_the_upgrade_and_moves_between_both_releases(tmp_path, release):
     images = fill_with_images(tmp_path)
     for name in ("web.raw", "base.raw"):
         qemu_img("create", "-f", "raw", images / name, "8M")
     devices = ("--nic", "br0", "--disk", "web.raw", "--disk", "base.raw,readonly", "--compare-memory")
     stop = threading.Event()
     with own_network("br0", "192.0.2.1/24"), contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
-        with command_line_of(programs_of(LAST_RELEASE)):
+        with command_line_of(programs_of(release)):
             cluster = stack.enter_context(Cluster("--images", images, "--bridge", "br0"))
             guest = Guest(cluster, "web", *devices, settings="address=192.0.2.2/24 disk_load=1")
             boot = guest.stat().boot
@@ -135,9 +130,10 @@ def test_a_connection_to_a_busy_guest_outlasts_the_upgrade_and_moves_between_bot
         assert guest.ask("read 1") == f"ok {last}" and guest.stat().boot != boot
 
 
-def test_the_old_programs_backup_is_restored_while_the_guests_run(old, tmp_path):
+@from_each_release
+def test_the_old_programs_backup_is_restored_while_the_guests_run(old, tmp_path, release):
     site = old.site
-    with command_line_of(programs_of(LAST_RELEASE)):
+    with command_line_of(programs_of(release)):
         site.run("cluster", "backup", tmp_path / "backup")
         listed = site.listing()
         [method] = site.json("host", "show", "host-0")["power"]["methods"]

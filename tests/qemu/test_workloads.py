@@ -8,6 +8,7 @@ pytestmark = pytest.mark.timed
 
 
 @needs_root
+@pytest.mark.under_faults
 def test_real_guests_keep_their_synced_writes_and_their_connections_through_faults(tmp_path):
     faults = (
         "{kind='kill', target='destination', phase='handover', at_s=1, for_s=1}",

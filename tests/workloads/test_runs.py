@@ -114,6 +114,7 @@ def test_stale_answers_are_ignored_and_a_spoiled_pause_is_undone(start, tmp_path
 
 
 @needs_root
+@pytest.mark.under_faults
 def test_every_promise_holds_under_every_kind_of_fault(start, tmp_path):
     finish(start(HERE / "every-fault.toml"))
     summary, events = summary_in(tmp_path / "out"), events_in(tmp_path / "out")
@@ -125,6 +126,7 @@ def test_every_promise_holds_under_every_kind_of_fault(start, tmp_path):
 
 
 @needs_root
+@pytest.mark.under_faults
 def test_every_promise_holds_in_every_cell_of_the_table_of_fault_by_phase(start, tmp_path):
     kinds = ("kill", "pause", "corrupt", "hang_device", *schema.NETWORK_FAULTS, *schema.CRASHES)
     cells = list(itertools.product(schema.PHASES, ("source", "destination"), kinds))

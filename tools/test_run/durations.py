@@ -4,7 +4,8 @@ import sys
 from pathlib import Path
 from xml.etree import ElementTree
 
-PYTEST_REPORTS = {"system", "models", "timed"}
+PYTEST_REPORTS = {"system", "faults", "models", "timed"}
+KNOWN = Path(__file__).parents[2] / "tests/durations.txt"
 # Shorter tests make no difference to the order.
 LEAST_SECONDS = 15
 
@@ -19,7 +20,10 @@ def main(results: Path) -> None:
     tests = [(seconds, name, report.stem) for report in results.glob("*.xml") for seconds, name in durations(report)]
     for seconds, name, suite in sorted(tests, reverse=True)[:10]:
         print(f"{seconds:4} s  {suite}: {name}")
-    kept = {name: seconds for seconds, name, suite in tests if suite in PYTEST_REPORTS and seconds >= LEAST_SECONDS}
+    # What this run left out keeps its figure.
+    known = {name: int(seconds) for seconds, name in (line.split(" ", 1) for line in KNOWN.read_text().splitlines())}
+    known |= {name: seconds for seconds, name, suite in tests if suite in PYTEST_REPORTS}
+    kept = {name: seconds for name, seconds in known.items() if seconds >= LEAST_SECONDS}
     (results / "durations.txt").write_text("".join(f"{kept[name]} {name}\n" for name in sorted(kept)))
 
 

@@ -13,7 +13,8 @@ def verdict(case):
 
 def reason(case: ElementTree.Element) -> str:
     message = next((each.get("message") for each in case if each.tag in ("failure", "error")), None)
-    return f": {message.splitlines()[0]:.500}" if message else ""
+    stolen = "".join(f" [{each.get('value')}]" for each in case.iterfind("properties/property[@name='stolen']"))
+    return f": {message.splitlines()[0]:.500}{stolen}" if message else ""
 
 
 if __name__ == "__main__":
