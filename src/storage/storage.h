@@ -18,7 +18,7 @@ inline constexpr const char* kStorageIdFile = "storage-id";
 // For an operator.
 inline std::string describe_wrong_storage(const std::string& found, const std::string& expected) {
   return "--storage-dir is storage " + found + ", but this host's VMs are on storage " + expected +
-         "; mount that one, or see \"The storage is lost\" in the runbook";
+         "; mount that one, or see \"Replacing a lost storage\" in storage.md";
 }
 
 struct Result {
@@ -62,7 +62,8 @@ class Storage {
   // Makes the file at least `size` bytes long, and that durable. No call ever shortens it, however late it lands.
   virtual void extend(std::string path, uint64_t size, Done done) = 0;
   virtual void read(std::string path, Done done) = 0;
-  // For an operator's file, such as an image, which may be large or behind a link. The answer need have no content.
+  // For an operator's file, such as an image, which may be large or behind a link. The answer's content, if it has
+  // any, is the file's inode and time of birth, with a space between.
   virtual void look_for(std::string path, Done done) = 0;
   // The folder's files are named 1, 2, 3 and so on, with no gap; other names do not count. Reads the last. File `known`
   // exists, unless that is 0, so a search may begin there. A folder that is missing or has no such file gives kAbsent.
@@ -93,6 +94,8 @@ class Storage {
   // From now on a call fails, and `on_change` is called too, if the folder has another id. With `sound`, so does a
   // call from 0 if the mount has become one to refuse. Calls on the two ids' files, and examine_mount, are exempt.
   virtual void expect(std::string /*id*/, bool /*sound*/, std::function<void()> /*on_change*/) {}
+  // From now on a call from 0 fails in the same way if the folder lacks this file.
+  virtual void expect_file(const std::string& /*path*/) {}
 };
 
 }  // namespace baton::storage
