@@ -22,9 +22,6 @@ Duration wait_to_restart(const Vm& vm, const Drain& drain, const Context& contex
 // For one that is queued.
 Duration wait_for_schedule(const Vm& vm, const cluster::MigrationRecord& migration, const Context& context);
 
-// For a VM that has changed hosts. What is planned for the new one was not shown to it before.
-void renew_notice(cluster::VmRecord& vm, const Context& context);
-
 // A VM for whose sake the rollout should not begin this host yet, or null. It waits until all the VMs may move, unless
 // their windows never coincide.
 const Vm* vm_not_yet_due(const Host& host, const Rollout& rollout, const Context& context);

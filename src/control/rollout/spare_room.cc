@@ -106,7 +106,7 @@ void SpareRoom::recount(const Host& host) {
   add(total_.free, share.free, 1);
 }
 
-double SpareRoom::percent_without(const Names& hosts, const Resources& also_taken) {
+double SpareRoom::percent_without(const Names& hosts, const Resources& also_taken, const Names& returning) {
   const Fleet& fleet = context_.fleet;
   if (!std::exchange(counting_, true)) {
     for (const auto& [name, host] : fleet.hosts()) recount(host);
@@ -118,6 +118,7 @@ double SpareRoom::percent_without(const Names& hosts, const Resources& also_take
     take_room_for_vms(free, host);
   }
   add(free, amounts_of(also_taken), -1);
+  for (const std::string& name : returning) add(free, shares_[&fleet.hosts().at(name)].capacity, 1);
   double percent = 100;
   for (size_t i = 0; i < free.size(); ++i) {
     if (total_.capacity[i] >= 1) percent = std::min(percent, 100 * free[i] / total_.capacity[i]);

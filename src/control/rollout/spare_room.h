@@ -18,7 +18,8 @@ class SpareRoom : public Fleet::Listener {
 
   // Of the scarcest of the three, once these hosts are cordoned, and their VMs and those of the hosts that are draining
   // have moved. The first call counts the whole fleet, and the totals follow each change from then on.
-  double percent_without(const Names& hosts, const Resources& also_taken = {});
+  // `returning` are cordoned hosts that are taken to be empty and back in service by then.
+  double percent_without(const Names& hosts, const Resources& also_taken = {}, const Names& returning = {});
 
   // For a transaction that was checked against a reserve. It fails if another controller may have used that room.
   void book_for_vm(store::Transaction& transaction) const;

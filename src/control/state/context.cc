@@ -130,6 +130,10 @@ void Context::doubt_refusal(const cluster::VmRecord& before, cluster::VmRecord& 
   }
 }
 
+void Context::renew_notice(cluster::VmRecord& record) const {
+  if (record.policy().notice_ms() != 0) record.set_notice_from(clock.now_ms());
+}
+
 const store::Entry* found(const store::Outcome& outcome, const std::string& key) {
   const auto entry = std::ranges::find(outcome.entries, key, &store::Entry::key);
   return entry == outcome.entries.end() ? nullptr : &*entry;

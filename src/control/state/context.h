@@ -63,6 +63,8 @@ class Context {
   bool holds_pause(const cluster::VmRecord& record, Revision revision) const;
   // For a record whose attempt may just have been ended by its destination's refusal, or by a fence.
   void doubt_refusal(const cluster::VmRecord& before, cluster::VmRecord& after) const;
+  // For a VM that has changed hosts. What is planned for the new one was not shown to it before.
+  void renew_notice(cluster::VmRecord& record) const;
 
   const Options options;
   Network& network;
