@@ -26,6 +26,7 @@ class StorageProber {
   void on_mark_raised(const VmName& vm, uint64_t mark);
 
  private:
+  void check_boot(const cluster::StorageProbe& question, std::vector<std::string> images);
   void go_on(const cluster::StorageProbe& question, const std::string& error, std::vector<std::string> images);
   void answer(const cluster::StorageProbe& question, const std::string& error);
 
@@ -39,6 +40,8 @@ class StorageProber {
   // By VM, the latest such question; and the latest answer of all.
   std::map<std::string, cluster::StorageProbe> raising_;
   cluster::StorageProbe raised_;
+  // By host: the last of its runs that this host has failed to see.
+  std::map<std::string, uint64_t> unseen_runs_;
   Lifetime lifetime_;
 };
 

@@ -93,9 +93,9 @@ void Claimant::on_journal(const cluster::VmRecord& record, uint64_t length) {
   journal_to_check_ = {{vm_, record}, length};
 }
 
-void Claimant::on_disks(std::vector<std::string> images) {
+void Claimant::on_disks(std::vector<std::string> images, const cluster::VmRecord& guest) {
   disks_to_check_ = std::move(images);
-  is_mark_to_check_ = !disks_to_check_.empty();
+  guest_to_check_ = disks_to_check_.empty() ? nullptr : std::make_unique<const cluster::VmRecord>(guest);
 }
 
 void Claimant::record_end(const claims::End& end) {
@@ -391,7 +391,7 @@ void Claimant::take_step() {
     current_ = false;
     return on_obstacle(unseen_claim_obstacle(registry_.host()));
   }
-  if (need_ == Need::kStart && is_mark_to_check_ && registry_.terms().mark() != 0) return check_mark();
+  if (need_ == Need::kStart && guest_to_check_ && registry_.terms().mark() != 0) return check_mark();
   if (need_ == Need::kStart && holds_alone() && !disks_to_check_.empty()) return check_disk();
   need_ == Need::kInquire ? inquire() : try_to_claim();
 }
@@ -570,8 +570,8 @@ void Claimant::check_mark() {
   const auto on_answer = [this, asked = question_, recorded = registry_.terms().mark()](const Result& result) {
     if (asked != question_) return;
     if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
-    is_mark_to_check_ = result.number < recorded;
-    if (is_mark_to_check_) on_obstacle(storage_obstacle(describe_old_copy(result.number, recorded)));
+    if (result.number >= recorded) return guest_to_check_.reset();
+    on_obstacle(storage_obstacle(describe_old_copy(result.number, recorded)));
   };
   registry_.storage().look_for(kMarkFile, then(on_answer));
 }

@@ -53,8 +53,8 @@ class Claimant {
   // That process is to start from the record's journal, which holds so many inputs. See journal_mark.h.
   void on_journal(const cluster::VmRecord& record, uint64_t length);
   // That process is to write these images, so kStart is not met while an earlier one's lock is on any of them,
-  // or the storage's mark shows it to be an old copy.
-  void on_disks(std::vector<std::string> images);
+  // or the marks show the folder to be an old copy for that guest.
+  void on_disks(std::vector<std::string> images, const cluster::VmRecord& guest = {});
   // The process will never run the VM again, though it may have yet to exit.
   void record_end(const claims::End& end);
   // A destination that this host's claim may name will never get its grant. That is its end, whatever its host says.
@@ -112,6 +112,8 @@ class Claimant {
   bool is_stale() const { return stale_; }
   // The process has been refused, and the newest claim is neither for this copy nor for one that it descends from.
   bool is_overtaken() const;
+  // No claim is made until the folder has passed check_marks().
+  bool doubts_marks() const { return guest_to_check_ != nullptr; }
   bool has_inquired() const { return need_ == Need::kInquire && is_met(); }
   // Once it has: the process of that claim whose guest switched itself off, or null.
   const claims::Holder* powered_off() const;
@@ -220,7 +222,8 @@ class Claimant {
   bool stale_ = false;
   std::optional<Journal> journal_to_check_;
   std::vector<std::string> disks_to_check_;
-  bool is_mark_to_check_ = false;
+  // Null once its marks have passed.
+  std::unique_ptr<const cluster::VmRecord> guest_to_check_;
   bool is_new_here_ = false;
   bool is_real_guest_ = false;
   bool checking_ = false;

@@ -24,6 +24,8 @@ class Mount {
   // As in the host's record. The id may be empty.
   void set_recorded(const std::string& id);
   void set_verdict(const v1::HostStorage& recorded);
+  // The file that lists this run. A folder that lacks it has replaced the one that the run has used, whatever its id.
+  void set_registration(std::string path);
   // It makes no call while all is well, so it may not know that the folder has been replaced.
   void look_again() { in_doubt_ = true; }
   // Call after begin(), and at the time that it returns.
@@ -31,7 +33,7 @@ class Mount {
 
   // Null until it has been read.
   const v1::HostStorage* found() const { return found_ ? &*found_ : nullptr; }
-  bool is_usable() const { return found_ && found_->id() == id_in_use_; }
+  bool is_usable() const { return found_ && found_->id() == id_in_use_ && !lacks_registration_; }
   // The host's storage is now another than the one that this run has used, so the agent must start again.
   bool is_replaced() const { return found_ && !is_usable() && is_allowed(found_->id()); }
   // Why it is not usable. Empty while that is not known.
@@ -47,6 +49,9 @@ class Mount {
   void on_cluster_id(const Result& result);
   void read_id();
   void on_id(const Result& result);
+  void give_id();
+  void create_id(const std::string& id);
+  void look_for_registration(const std::string& id, const std::string& refusal);
   void on_found(const std::string& id, const std::string& refusal);
   void decide();
   void fail(std::string error);
@@ -58,6 +63,8 @@ class Mount {
   std::string recorded_;
   std::optional<v1::HostStorage> found_;
   std::string id_in_use_;
+  std::string registration_;
+  bool lacks_registration_ = false;
   std::string error_;
   std::string doubt_;
   bool is_copy_ = false;

@@ -50,6 +50,10 @@ class Registry {
   bool registered() const { return registered_; }
   // The number of the file that first listed this run, or 0.
   uint64_t registration() const { return registered_ ? run_.registration() : 0; }
+  // Another host does not see what this one does. The run is listed again, in a file that no earlier copy of the
+  // storage has, and `last_listing` is then that file's number.
+  void list_again() { out_of_date_ = true; }
+  uint64_t last_listing() const { return last_listing_; }
   // An adopted process has ended that a claim may name by an earlier run's token.
   void drop_adopted(const VmName& vm);
   // The controllers take this machine to have had that name before.
@@ -120,6 +124,7 @@ class Registry {
   std::set<uint64_t> fenced_;
   // Any list of the host's since this run was registered.
   claims::Runs own_runs_;
+  uint64_t last_listing_ = 0;
   bool out_of_date_ = false;
   bool updating_ = false;
   bool registered_ = false;

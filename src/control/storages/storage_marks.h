@@ -12,6 +12,8 @@ class StorageMarks : public Fleet::Listener {
 
   // 0 if no guest has raised it.
   uint64_t mark_of(const std::string& storage) const;
+  // The highest GuestMark.number that it has seen in the record of a guest on that storage.
+  uint64_t highest_guest_mark_of(const std::string& storage) const;
 
   void on_host(const Host& host) override;
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
@@ -44,8 +46,9 @@ class StorageMarks : public Fleet::Listener {
   Context& context_;
   const Membership& membership_;
   StorageProbes& probes_;
-  // Both by the storage's id.
+  // These three are by the storage's id.
   std::map<std::string, Recorded> recorded_;
+  std::map<std::string, uint64_t> highest_guest_marks_;
   std::map<std::string, Pool> pools_;
   std::map<std::string, std::string> storage_by_writer_;
   Alarm alarm_;

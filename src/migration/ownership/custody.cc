@@ -28,6 +28,7 @@ bool same_request(const cluster::Change& one, const cluster::Change& other) {
 Custody::Custody(const HostFacts& host, storage::Registry& registry, const VmName& vm, bool adopted)
     : host_(host),
       claim_(registry, vm, adopted),
+      marker_(registry, vm),
       process_(adopted ? Process::kSilent : Process::kNone),
       journal_(registry, vm) {}
 

@@ -15,6 +15,7 @@
 #include "migration/protocol/destination.h"
 #include "migration/protocol/source.h"
 #include "storage/claimant.h"
+#include "storage/guest_mark.h"
 
 namespace baton::migration {
 
@@ -66,6 +67,7 @@ class Custody {
   const std::string& trouble() const { return trouble_; }
   // What keeps the VM from starting, moving or confirming a write. Its `why` is empty if nothing does.
   const cluster::ClaimObstacle& claim_obstacle() const {
+    if (!mark_obstacle_.why().empty()) return mark_obstacle_;
     return claim_.obstacle().why().empty() ? journal_.obstacle() : claim_.obstacle();
   }
   // The source has asked for a turn to pause, and must get none until the storage has answered this host.
@@ -134,6 +136,11 @@ class Custody {
   Wish notice_of(Change waiting) const;
   void follow_claim(Actions& actions);
 
+  storage::GuestMarker::Need mark_needed(const Wish& wish) const;
+  // `wish` is what would be asked of the store if the guest had no mark.
+  Time advance_mark(Time now, Wish& wish);
+  bool awaits_mark() const;
+
   Wish start_once_claimed(Actions& actions);
   void note_disks();
   void abandon_start();
@@ -155,6 +162,9 @@ class Custody {
 
   const HostFacts& host_;
   storage::Claimant claim_;
+  storage::GuestMarker marker_;
+  // Its `why` is empty unless a boot waits for a mark that the storage is slow to raise.
+  cluster::ClaimObstacle mark_obstacle_;
   std::string noted_obstacle_;
   // The record lets the copy that gave up resume, as of the last `advance`.
   bool wants_to_resume_ = false;

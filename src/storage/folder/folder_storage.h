@@ -48,6 +48,7 @@ class FolderStorage final : public Storage {
   void look_for_lock(std::string image, std::string vm, Done done) override;
   void examine_mount(Done done) override;
   void expect(std::string id, bool sound, std::function<void()> on_change) override;
+  void expect_file(const std::string& path) override { expected_file_ = path; }
 
  private:
   class Workers;
@@ -64,6 +65,7 @@ class FolderStorage final : public Storage {
   ClusterId cluster_;
   bool allows_any_mount_ = false;
   std::string expected_id_;
+  std::string expected_file_;
   bool expects_sound_mount_ = false;
   std::function<void()> on_change_;
   uint64_t calls_ = 0;
