@@ -63,7 +63,7 @@ class Storage {
   virtual void extend(std::string path, uint64_t size, Done done) = 0;
   virtual void read(std::string path, Done done) = 0;
   // For an operator's file, such as an image, which may be large or behind a link. The answer's content, if it has
-  // any, is the file's inode and time of birth, with a space between.
+  // any, is the file's inode and time of birth, with a space between. A path that ends in '/' is that of a folder.
   virtual void look_for(std::string path, Done done) = 0;
   // The folder's files are named 1, 2, 3 and so on, with no gap; other names do not count. Reads the last. File `known`
   // exists, unless that is 0, so a search may begin there. A folder that is missing or has no such file gives kAbsent.
