@@ -14,9 +14,6 @@
 
 namespace baton::storage {
 
-// Its size is the highest --mark that `baton storage accept` has been given for this folder.
-inline constexpr const char* kAcceptedName = ".accepted";
-
 bool has_writable_disk(const v1::VmSpec& spec);
 
 struct MarkCheck {

@@ -3,7 +3,8 @@
 //
 // Each run of an agent registers on its storage. Before that storage counts as confirmed, other hosts that have the
 // same id are asked whether they see the registration. If none is up, or can say, the host keeps the verdict of its
-// last run.
+// last run, for as long as a host that is not fenced may have the original. A witness that does not see a run has
+// itself checked again.
 #pragma once
 
 #include "control/migrations/storage_probes.h"

@@ -14,7 +14,9 @@ class OldHosts : public Fleet::Listener {
   // One that is down or fenced counts too, until it is removed.
   void on_host(const Host& host) override {
     names_.erase(host.name);
-    if (host.registered() && !host.record.has_storage() && !host.record.removed()) names_.insert(host.name);
+    // One that was put back on 0.3.0 keeps the storage that its newer agent reported.
+    const bool is_old = !host.record.has_storage() || host.record.old_agent_run() == host.record.run();
+    if (host.registered() && is_old && !host.record.removed()) names_.insert(host.name);
   }
 
  private:
