@@ -11,7 +11,7 @@ import pytest
 from reproductions.rig.powered_site import Site
 from support.cluster import PATIENCE_S, SMALL, Cluster, eventually
 from support.real_guests import Guest, fill_with_images, own_network, qemu_img
-from support.releases import TOO_OLD, from_each_release, needs_release, programs_of
+from support.releases import LAST_RELEASE, TOO_OLD, from_each_release, needs_release, programs_of
 from support.store import restore
 from support.upgrade import command_line_of, install, upgrade_control_plane, upgrade_host
 
@@ -189,6 +189,8 @@ def test_what_a_release_that_is_too_old_to_run_has_stored_opens_whole(old, tmp_p
     assert_every_write_outlives_a_cut_of_host_0(old)
 
 
+@needs_release(LAST_RELEASE)
+@pytest.mark.parametrize("release", [LAST_RELEASE])
 def test_vms_of_an_old_agent_leave_it_by_their_last_resorts(old):
     site = old.site
     upgrade_control_plane(site)
