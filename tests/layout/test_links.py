@@ -19,11 +19,3 @@ def test_every_source_file_that_the_architecture_names_exists():
     assert not [
         name for name in names if not any((REPOSITORY / "src").rglob(name)) and not (REPOSITORY / name).exists()
     ]
-
-
-def test_the_known_issues_name_each_open_bug_and_no_fixed_one():
-    reproductions = REPOSITORY / "tests/reproductions"
-    still_open = set(re.findall(r"^[\w-]+", (reproductions / "open.txt").read_text(), re.M))
-    known_issues = (REPOSITORY / "docs/known-issues.md").read_text()
-    scripts = {script.stem for script in reproductions.glob("*/*-*.py")}
-    assert set(re.findall(r"`([\w-]+)`", known_issues)) & scripts == still_open

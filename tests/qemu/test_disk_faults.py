@@ -98,7 +98,11 @@ def test_a_pause_keeps_its_budget_though_only_qemus_own_flush_is_slow(guest, dis
     assert longest_silence_in_a_migration(guest) < 3
 
 
-@pytest.mark.xfail(reason="nothing cuts QEMU's use of the storage short")
+class PauseOverruns(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(reason="open bug: nothing cuts QEMU's use of the storage short", raises=PauseOverruns, strict=True)
 def test_a_pause_keeps_its_budget_though_the_storage_turns_slow_within_it(guest, disk):
     cluster = guest.cluster
     give_test_points(cluster, "host-1")
@@ -106,4 +110,5 @@ def test_a_pause_keeps_its_budget_though_the_storage_turns_slow_within_it(guest,
     with held(cluster, "db", "host-1", "host-1", "handover", "--pause-budget", "2s", "--deadline", "10m"):
         disk.next_read_s, began = 3, time.time()
     eventually(lambda: b"tick" in (cluster.dir / "host-1/run/db/console.log").read_bytes(), "the guest to run")
-    assert time.time() - began < 3
+    if (paused_s := time.time() - began) >= 3:
+        raise PauseOverruns(f"it stood still for {paused_s:.1f} s")

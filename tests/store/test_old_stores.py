@@ -16,7 +16,9 @@ from support.cluster import baton, eventually
 
 # Their values are rewritten as they are first opened.
 REWRITTEN = ("0e7fac4", "dec5fe2")
-ARCHIVES = [Path(__file__).parent / f"old_stores/{commit}.tar.xz" for commit in (*REWRITTEN, "0ce8a3db", "76e21036")]
+ARCHIVES = [
+    Path(__file__).parent / f"old_stores/{commit}.tar.xz" for commit in (*REWRITTEN, "0ce8a3db", "76e21036", "7f6ed569")
+]
 MEMBERS = ("store-0", "store-1", "store-2")
 HOSTS = ("host-0", "host-1", "host-2", "host-3")
 # What the hosts' absence does not change.
@@ -91,6 +93,9 @@ def test_every_record_and_every_confirmed_write_is_there(archive, start_cluster,
         for folder in ("data", "run"):
             shutil.rmtree(cluster.dir / name / folder, ignore_errors=True)
     cluster.rename(notes["id"])
+    # The storage is an empty one that replaces theirs, so it gets that one's id.
+    if storage := notes["shown"]["vm"][0].get("storage"):
+        (cluster.dir / "storage/storage-id").write_text(f"{storage}\n")
     put_in_place(cluster, tmp_path, notes["id"])
 
     if put_in_place is mount_disks and archive.name.startswith(REWRITTEN):
