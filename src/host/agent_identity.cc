@@ -96,12 +96,17 @@ void Agent::report_storage() {
     ports_.observer.on_note({}, "storage_unusable", trouble);
   // Another host is to look for this run's registration, so that comes first.
   if (!mount.found() || (!registry_.registered() && trouble.empty())) return;
-  if (const std::string found = mount.found()->SerializeAsString(); std::exchange(known_storage_, found) == found)
-    return;
   cluster::HostMessage message;
-  *message.mutable_storage_found() = *mount.found();
-  message.set_registration(registry_.registration());
-  session_.send(std::move(message));
+  v1::HostStorage& found = *message.mutable_storage_found() = *mount.found();
+  // Until then nobody can tell whether this is a copy, so the host must be given no VM.
+  if (!registry_.registered() && found.refusal().empty()) {
+    mount.is_usable() ? found.set_refusal("its agent cannot register on --storage-dir: " + trouble)
+                      : found.set_unconfirmed(true);
+  }
+  message.set_registration(registry_.last_listing());
+  const bool is_listed_anew = std::exchange(reported_listing_, message.registration()) != message.registration();
+  const std::string text = found.SerializeAsString();
+  if (std::exchange(known_storage_, text) != text || is_listed_anew) session_.send(std::move(message));
 }
 
 bool Agent::has_taken_over(RunNumber run, const cluster::Machine& machine) {

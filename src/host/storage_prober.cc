@@ -1,9 +1,11 @@
-// Makes the read with which a start begins. That also fails where the host could not write.
+// Makes the read with which a start begins, and for a boot its other checks. That read also fails where the host could
+// not write.
 #include "host/storage_prober.h"
 
 #include "qemu/settings/images.h"
 #include "qemu/settings/settings.h"
 #include "storage/claim_files.h"
+#include "storage/guest_mark.h"
 
 namespace baton::host {
 namespace {
@@ -24,12 +26,25 @@ std::vector<std::string> names_of_images(const v1::QemuSettings& settings) {
 void StorageProber::probe(const cluster::StorageProbe& question, const v1::VmSpec& spec) {
   if (!registry_.error().empty()) return answer(question, registry_.error());
   if (!registry_.registered() || !is_valid_name(question.vm())) return;
+  const bool boots = question.to_boot().name() == question.vm();
+  // A boot would wait for the verdict on the mount too.
+  if (const storage::Mount& mount = registry_.mount(); boots && !mount.doubt().empty())
+    return mount.is_copy() ? answer(question, mount.doubt()) : void();
   if (reading_.size() == kMostReads || !reading_.insert(question.vm()).second) return;
-  auto on_result = [this, question, images = names_of_images(spec.qemu())](const storage::Result& result) {
-    go_on(question, result.error, images);
+  const v1::QemuSettings& settings = (boots ? question.to_boot().spec() : spec).qemu();
+  auto on_result = [this, question, boots, images = names_of_images(settings)](const storage::Result& result) {
+    boots&& result.error.empty() ? check_boot(question, images) : go_on(question, result.error, images);
   };
   registry_.storage().read_newest_claim(storage::claims_folder(VmName{question.vm()}), 0,
                                         lifetime_.guard(std::move(on_result)));
+}
+
+void StorageProber::check_boot(const cluster::StorageProbe& question, std::vector<std::string> images) {
+  if (!storage::has_writable_disk(question.to_boot().spec())) return go_on(question, "", std::move(images));
+  auto on_checked = [this, question, images = std::move(images)](const storage::MarkCheck& found) {
+    go_on(question, found.error, images);
+  };
+  storage::check_marks(registry_, question.to_boot(), lifetime_.guard(std::move(on_checked)));
 }
 
 void StorageProber::look_for_run(const cluster::StorageProbe& question) {
@@ -43,6 +58,12 @@ void StorageProber::look_for_run(const cluster::StorageProbe& question) {
     const bool lists_others = storage::from_text(result.content, runs) &&
                               std::ranges::count(runs.open(), reply.run().run(), &claims::Runs::Run::run) == 0;
     reply.set_run_is_missing(result.status == storage::Result::Status::kAbsent || lists_others);
+    // It may be this host that has the copy, or that was missed in a move. So the others are to look at it again.
+    if (reply.run_is_missing() &&
+        std::exchange(unseen_runs_[reply.run().host()], reply.run().run()) != reply.run().run()) {
+      registry_.list_again();
+      registry_.listener().on_registry_news();
+    }
     answer(reply, result.error);
   };
   registry_.storage().read(path, lifetime_.guard(std::move(on_result)));
@@ -115,6 +136,7 @@ void StorageProber::answer(const cluster::StorageProbe& question, const std::str
   cluster::HostMessage message;
   *message.mutable_storage_probed() = question;
   message.mutable_storage_probed()->set_error(error);
+  message.mutable_storage_probed()->clear_to_boot();
   send_(std::move(message));
 }
 

@@ -2,7 +2,7 @@
 #include "storage/claimant.h"
 
 #include "storage/claim_files.h"
-#include "storage/storage_mark.h"
+#include "storage/guest_mark.h"
 
 namespace baton::storage {
 namespace {
@@ -391,7 +391,7 @@ void Claimant::take_step() {
     current_ = false;
     return on_obstacle(unseen_claim_obstacle(registry_.host()));
   }
-  if (need_ == Need::kStart && guest_to_check_ && registry_.terms().mark() != 0) return check_mark();
+  if (need_ == Need::kStart && guest_to_check_) return check_mark();
   if (need_ == Need::kStart && holds_alone() && !disks_to_check_.empty()) return check_disk();
   need_ == Need::kInquire ? inquire() : try_to_claim();
 }
@@ -567,13 +567,10 @@ void Claimant::discard_draft() {
 }
 
 void Claimant::check_mark() {
-  const auto on_answer = [this, asked = question_, recorded = registry_.terms().mark()](const Result& result) {
-    if (asked != question_) return;
-    if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
-    if (result.number >= recorded) return guest_to_check_.reset();
-    on_obstacle(storage_obstacle(describe_old_copy(result.number, recorded)));
-  };
-  registry_.storage().look_for(kMarkFile, then(on_answer));
+  check_marks(registry_, *guest_to_check_, then([this, asked = question_](const MarkCheck& found) {
+                if (asked != question_) return;
+                found.error.empty() ? guest_to_check_.reset() : on_obstacle(storage_obstacle(found.error));
+              }));
 }
 
 // An NFS server keeps a dead host's locks until its lease ends, and until then no host's QEMU could open the disk.

@@ -1,6 +1,8 @@
 // Each call is one atomic step on a map of paths.
 #include "storage/memory_storage.h"
 
+#include <algorithm>
+
 namespace baton::storage {
 namespace {
 
@@ -64,10 +66,13 @@ void MemoryStorage::read(std::string path, Done done) {
 }
 
 void MemoryStorage::look_for(std::string path, Done done) {
-  read(std::move(path), [done = std::move(done)](Result result) {
-    result.number = result.content.size();
-    done(std::move(result));
-  });
+  auto operation = [&files = files_, path = std::move(path)] {
+    const auto is_within = [&](const auto& file) { return file.first.starts_with(path); };
+    const auto file = path.ends_with('/') ? std::ranges::find_if(files, is_within) : files.find(path);
+    if (file == files.end()) return Result{.status = Status::kAbsent};
+    return Result{.status = Status::kOk, .number = file->second.size()};
+  };
+  schedule(kRequestsToRead, std::move(operation), std::move(done));
 }
 
 void MemoryStorage::read_newest(std::string folder, uint64_t known, Done done) {

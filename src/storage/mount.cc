@@ -19,10 +19,18 @@ void Mount::set_recorded(const std::string& id) {
   if (std::exchange(recorded_, id) != id) decide();
 }
 
+void Mount::set_registration(std::string path) {
+  registration_ = std::move(path);
+  storage_.expect_file(registration_);
+}
+
 void Mount::set_verdict(const v1::HostStorage& recorded) {
   is_copy_ = recorded.is_copy() && !recorded.unconfirmed();
   std::string doubt = is_copy_ ? recorded.refusal() : "";
-  if (recorded.unconfirmed()) doubt = "no other host has yet confirmed that this host's mount is not a copy";
+  // A host that could not register is checked only once it has.
+  const bool is_unchecked = !recorded.is_copy() && !recorded.refusal().empty() && refusal().empty();
+  if (recorded.unconfirmed() || is_unchecked)
+    doubt = "no other host has yet confirmed that this host's mount is not a copy";
   if (std::exchange(doubt_, doubt) != doubt) on_news_();
 }
 
@@ -54,21 +62,39 @@ void Mount::read_id() {
 
 void Mount::on_id(const Result& result) {
   if (result.status == Status::kFailed) return fail(result.error);
-  if (result.status == Status::kAbsent) {
-    // Of the hosts that race, one succeeds. All go by what they read afterwards.
-    const auto on_created = [this](const Result& created) {
-      if (created.status == Status::kOk) return read_id();
-      fail(created.error);
-    };
-    return storage_.create(kStorageIdFile, fmt::format("{:016x}\n", seed_ + ids_offered_++),
-                           lifetime_.guard(on_created));
-  }
+  if (result.status == Status::kAbsent) return give_id();
   if (!is_valid_name(id_in(result))) {
     return fail(fmt::format("the file {} in --storage-dir is damaged; write the id that `baton host show` gives to it",
                             kStorageIdFile));
   }
   storage_.examine_mount(lifetime_.guard([this, id = id_in(result)](const Result& mount) {
-    mount.status == Status::kFailed ? fail(mount.error) : on_found(id, mount.content);
+    mount.status == Status::kFailed ? fail(mount.error) : look_for_registration(id, mount.content);
+  }));
+}
+
+// A folder that hosts have used, and that has no id, is a backup from 0.3.0, which knew of only one storage.
+void Mount::give_id() {
+  const std::string fresh = fmt::format("{:016x}", seed_ + ids_offered_++);
+  if (recorded_.empty()) return create_id(fresh);
+  storage_.look_for("hosts/", lifetime_.guard([this, fresh](const Result& runs) {
+    if (runs.status == Status::kFailed) return fail(runs.error);
+    create_id(runs.status == Status::kOk && !recorded_.empty() ? recorded_ : fresh);
+  }));
+}
+
+// Of the hosts that race, one succeeds. All go by what they read afterwards.
+void Mount::create_id(const std::string& id) {
+  storage_.create(kStorageIdFile, id + '\n', lifetime_.guard([this](const Result& created) {
+    created.status == Status::kOk ? read_id() : fail(created.error);
+  }));
+}
+
+void Mount::look_for_registration(const std::string& id, const std::string& refusal) {
+  if (registration_.empty() || id != id_in_use_) return on_found(id, refusal);
+  storage_.look_for(registration_, lifetime_.guard([this, id, refusal](const Result& result) {
+    if (result.status == Status::kFailed) return fail(result.error);
+    lacks_registration_ = result.status == Status::kAbsent;
+    on_found(id, refusal);
   }));
 }
 

@@ -115,10 +115,12 @@ void Registry::on_own_runs(const Result& result) {
   }
   if (!registered_) *runs.add_open() = run_;
   storage_.create(numbered(folder, result.number + 1), to_text(runs),
-                  lifetime_.guard([this, runs](const Result& created) {
+                  lifetime_.guard([this, runs, number = result.number + 1](const Result& created) {
                     if (created.status == Status::kExists) return read_own_runs();
                     if (created.status != Status::kOk) return finish_update(created.error);
                     own_runs_ = runs;
+                    last_listing_ = number;
+                    mount_.set_registration(numbered(runs_folder(host_.value), run_.registration()));
                     if (!std::exchange(registered_, true)) ask_about_earlier_runs();
                     finish_update({});
                   }));

@@ -7,6 +7,7 @@ import time
 import pytest
 from support.cluster import baton, eventually
 from support.real_guests import Guest, fill_with_images, qemu_img
+from support.store import restore
 
 
 def copy_storage(cluster, to):
@@ -134,16 +135,85 @@ def test_a_storage_that_is_copied_while_its_guests_are_stopped_needs_no_word(gue
     assert guest.ask("read 1") == "ok 22"
 
 
-@pytest.mark.xfail(reason="open bug: a copy as new as the last recorded mark", raises=WriteIsLost, strict=True)
+def crash_controllers(cluster):
+    controllers = [folder.name for folder in cluster.dir.glob("controller-*") if folder.is_dir()]
+    for name in controllers:
+        cluster.crash(name)
+    return controllers
+
+
 def test_nor_from_a_copy_that_was_made_after_the_controllers_last_recorded_the_mark(guest, tmp_path):
     cluster = guest.cluster
     assert guest.ask("write 1 11") == "ok"
     await_recorded_raise(cluster.dir / "storage")
-    controllers = [folder.name for folder in cluster.dir.glob("controller-*") if folder.is_dir()]
-    for name in controllers:
-        cluster.crash(name)
+    controllers = crash_controllers(cluster)
     copy_storage(cluster, tmp_path / "late")
     assert guest.ask("write 1 22", host="host-0") == "ok"
     cut_the_power_and_mount(cluster, tmp_path / "late")
     cluster.start_only(*controllers)
+    mark_to_accept(guest)
+
+
+def take_snapshot(images):
+    """Returns a function that puts each file's bytes back in place, so that the file keeps its inode."""
+    kept = {path: path.read_bytes() for path in [images / "db.raw", *images.glob(".mark"), *images.glob(".marks/*")]}
+
+    def roll_back():
+        for path, content in kept.items():
+            path.write_bytes(content)
+
+    return roll_back
+
+
+def test_nor_from_a_snapshot_that_was_taken_just_before_the_guest_stopped(guest):
+    cluster = guest.cluster
+    images = cluster.dir / "storage/images"
+    assert guest.ask("write 1 11") == "ok"
+    roll_back = take_snapshot(images)
+    assert guest.ask("write 1 22") == "ok"
+    cluster.run("vm", "stop", "db", "--force")
+    # As if the storage's mark had not risen since the snapshot.
+    mark = (images / ".mark").stat().st_size if (images / ".mark").exists() else 0
+    roll_back()
+    (images / ".mark").write_bytes(bytes(mark))
+    cluster.run("vm", "start", "db", "--no-wait")
+    number = mark_to_accept(guest)
+
+    cluster.run("vm", "stop", "db", "--force")
+    baton("storage", "accept", cluster.dir / "storage", "--mark", number)
+    cluster.run("vm", "start", "db")
+    assert guest.ask("read 1") == "ok 11"
+
+
+def test_a_store_that_is_restored_after_a_move_of_the_storage_needs_no_word(guest, tmp_path):
+    cluster = guest.cluster
+    cluster.run("cluster", "backup", tmp_path / "backup")
+    cluster.run("vm", "stop", "db", "--force")
+    copy_storage(cluster, tmp_path / "new")
+    cut_the_power_and_mount(cluster, tmp_path / "new")
+    cluster.run("vm", "start", "db")
+    assert guest.ask("write 1 33") == "ok"
+    cluster.crash(host := cluster.host_of("db"))
+    restore(cluster, tmp_path / "backup")
+    cluster.start_only(host)
+    for host in HOSTS:
+        cluster.await_state("host", host, "UP")
+    cluster.await_state("vm", "db", "MISSING")
+    cluster.run("vm", "recover", "db")
+    cluster.await_state("vm", "db", "RUNNING")
+    assert guest.ask("read 1") == "ok 33"
+
+
+@pytest.mark.xfail(reason="open bug: a snapshot as new as the last recorded mark", raises=WriteIsLost, strict=True)
+def test_nor_from_a_snapshot_that_was_taken_between_the_last_recorded_mark_and_a_power_cut(guest):
+    cluster = guest.cluster
+    assert guest.ask("write 1 11") == "ok"
+    await_recorded_raise(cluster.dir / "storage")
+    controllers = crash_controllers(cluster)
+    roll_back = take_snapshot(cluster.dir / "storage/images")
+    assert guest.ask("write 1 22", host="host-0") == "ok"
+    for host in HOSTS:
+        cluster.crash(host)
+    roll_back()
+    cluster.start_only(*HOSTS, *controllers)
     mark_to_accept(guest)

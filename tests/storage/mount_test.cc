@@ -70,6 +70,33 @@ TEST_F(MountTest, TheRightStorageIsFoundAgainWithFewCalls) {
   EXPECT_EQ(host.calls, before);
 }
 
+TEST_F(MountTest, AUsedFolderWithNoIdGetsTheRecordedOneAndANewFolderDoesNot) {
+  files[kStorageIdFile] = "first";
+  ScriptedHost host{files, {.name = "a"}};
+  host.registry().mount().set_recorded("first");
+  const auto id_that_it_gives = [&] {
+    files.erase(kStorageIdFile);
+    host.registry().mount().look_again();
+    pass(host, 1s);
+    return files[kStorageIdFile];
+  };
+  EXPECT_EQ(id_that_it_gives(), "first\n");
+  files = {{kClusterIdFile, ""}};
+  EXPECT_NE(id_that_it_gives(), "first\n");
+}
+
+TEST_F(MountTest, AFolderThatLacksTheRunsRegistrationHasReplacedItsStorage) {
+  ScriptedHost host{files, {.name = "a"}};
+  Mount& mount = host.registry().mount();
+  mount.look_again();
+  pass(host, 1s);
+  EXPECT_TRUE(mount.is_usable());
+  files.erase("hosts/a/1");
+  mount.look_again();
+  pass(host, 1s);
+  EXPECT_TRUE(mount.is_replaced());
+}
+
 TEST_F(MountTest, ADamagedIdIsNamed) {
   files[kStorageIdFile] = "";
   ScriptedHost host{files, {.name = "a"}};

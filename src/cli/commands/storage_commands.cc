@@ -53,6 +53,7 @@ void accept(const Context& context, const AcceptArguments& arguments) {
   if (storage::Folder(arguments.folder).storage_id().empty())
     throw Error(Exit::kNotFound, arguments.folder + " holds no storage's id; give the agents' --storage-dir");
   const fs::path images = (fs::path(arguments.folder) / storage::kMarkFile).parent_path();
+  storage::Folder(images).extend(storage::kAcceptedName, arguments.mark);
   const uint64_t mark = storage::Folder(images).extend(storage::kMarkName, arguments.mark);
   context.print({fmt::format("The mark of {} is {}.\n", printable(arguments.folder), mark),
                  nlohmann::ordered_json{{"folder", arguments.folder}, {"mark", mark}}.dump()});
@@ -155,7 +156,7 @@ void add_storage_commands(CLI::App& app, Context& context) {
                   {"baton storage accept /mnt/baton --mark 81234"});
   auto& to_accept = on_run<AcceptArguments>(acceptor, [&](const AcceptArguments& given) { accept(context, given); });
   add_folder(acceptor, to_accept.folder);
-  acceptor.add_option("--mark", to_accept.mark, "The original's, as `vm show` gives it for a guest that is refused")
+  acceptor.add_option("--mark", to_accept.mark, "As `vm show` gives it for a guest that is refused")
       ->required()
       ->check(CLI::Range(uint64_t{1}, storage::kHighestMark).description(""))
       ->type_name("NUMBER");

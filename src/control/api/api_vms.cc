@@ -12,6 +12,7 @@
 #include "control/requests/paging.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
+#include "hypervisor/backends.h"
 #include "migration/ownership/generations.h"
 #include "migration/ownership/record.h"
 
@@ -97,6 +98,8 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   record.set_id(parts.context.new_id());
   migration::make_current(record, parts.context.store.position(), parts.context.new_id());
   record.set_owner(host.name);
+  if (hypervisor::is_real_guest(record.spec()) && !host.record.storage().unconfirmed())
+    record.set_storage(host.record.storage().id());
   record.set_newly_placed(!request.name_is_new());
   record.set_epoch(std::max(fleet.caught_up(), fleet.shown()));
   record.set_first_epoch(record.epoch());

@@ -9,6 +9,7 @@
 #include "hypervisor/backends.h"
 #include "migration/ownership/record.h"
 #include "qemu/settings/levels.h"
+#include "storage/storage_mark.h"
 
 namespace baton::control {
 namespace {
@@ -64,6 +65,18 @@ void note_levels_of_boot(cluster::VmRecord& record, const Host& host) {
   if (hypervisor::is_real_guest(record.spec()) &&
       std::ranges::count(host.spec().features(), qemu::kMakesLongQueues) > 0)
     (*record.mutable_arrival_levels()->mutable_needed())[qemu::kLoadsLongQueues] = 1;
+}
+
+// See storage/guest_mark.h. A guest of an earlier version is tied to its storage by its first mark.
+bool note_mark(cluster::VmRecord& record, const HostName& host, const cluster::Change& change) {
+  const cluster::GuestMark& mark = change.mark();
+  const bool is_owners = host.is(record.owner()) && change.epoch() == record.epoch();
+  if (!is_owners || !hypervisor::is_real_guest(record.spec()) || mark.count() <= record.mark().count()) return false;
+  if (std::max(mark.count(), mark.number()) >= storage::kHighestMark) return false;
+  *record.mutable_mark() = mark;
+  record.mutable_mark()->DiscardUnknownFields();
+  if (record.storage().empty() && is_valid_name(change.storage())) record.set_storage(change.storage());
+  return true;
 }
 
 bool ends_shutdown(const cluster::VmRecord& record, const cluster::Change& change) {
@@ -156,6 +169,7 @@ void HostWrites::register_run(const cluster::Hello& hello, const Host* former, s
     record.mutable_earlier_runs()->erase(record.earlier_runs().begin());
   record.set_run(next_run(record, context_));
   if (hello.heeds_backed_up()) record.set_heeds_backed_up_run(record.run());
+  if (!hello.reports_storage() && record.has_storage()) record.set_old_agent_run(record.run());
   record.set_run_timeline(present.timeline());
   if (record.fenced() || hello.seen().timeline() == 0) record.set_fresh_run(record.run());
   const bool holds_nothing = hello.has_processes() && hello.processes() == 0;
@@ -240,6 +254,8 @@ bool HostWrites::could_soon_hand_over(const cluster::VmRecord& record, const clu
 // A VM that has died on a cordoned host had better start elsewhere, than start there and have to move. Not so one that
 // has a migration, which would then be reported completed though the VM had only been recovered.
 bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const {
+  if (change.kind() == cluster::Change::MARKED) return note_mark(record, author.host, change);
+  if (change.kind() == cluster::Change::POWERED_OFF) note_mark(record, author.host, change);
   if (has_switched_itself_off(record, change, context_)) migration::withdraw_restart(record);
   if (ends_shutdown(record, change) && context_.fleet.vm(record.name()) && next_owner_(record) &&
       migration::finish_shutdown(record, author.host, author.run, change))

@@ -65,7 +65,7 @@ Need Need::to_boot(const v1::VmSpec& spec) {
 Need Need::to_recover(const Vm& vm) {
   Need need = to_boot(vm.record.spec());
   need.requirements.pool = pool_label(vm.owner->spec());
-  need.requirements.storage = vm.owner->record.storage().id();
+  need.requirements.storage = vm.record.storage().empty() ? vm.owner->record.storage().id() : vm.record.storage();
   return need;
 }
 

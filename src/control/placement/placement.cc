@@ -56,7 +56,11 @@ Placement::Choice Placement::choose(const Wish& wish) const {
   Candidate best;
   for (const auto& [offer, kind] : kinds_) {
     if (kind.free_slots == 0 || !wish.need.requirements.met_by(offer)) continue;
-    best.keep_better(best_of_kind(kind, search));
+    const Candidate candidate = best_of_kind(kind, search);
+    // Within a kind, the order of the search breaks a tie in the same way.
+    const bool ties = candidate.host && best.host && candidate.cost == best.cost;
+    if (ties && seats_.at(candidate.host).rank < seats_.at(best.host).rank) best = candidate;
+    best.keep_better(candidate);
   }
   if (best.cost.doubts.any()) return {.host = best.host, .doubts = best.cost.doubts};
   if (const Host* neighbour = neighbour_as_good_as(best, search)) return {.host = neighbour};

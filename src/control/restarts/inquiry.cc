@@ -5,6 +5,7 @@
 #include "control/hosts/host_writes.h"
 #include "control/migrations/recovery.h"
 #include "control/requests/calls.h"
+#include "hypervisor/backends.h"
 #include "migration/ending.h"
 #include "migration/ownership/record.h"
 
@@ -16,10 +17,25 @@ constexpr Duration kTimeToAnswer = 6s;
 // If a destination takes longer, the next is asked too.
 constexpr Duration kUsualTimeToAnswer = 1s;
 
+// With `boots`, the host also makes the checks that would come before a real guest's boot there.
+cluster::StorageProbe question_for(const std::string& host, const Vm& vm, bool boots) {
+  cluster::StorageProbe question;
+  question.set_host(host);
+  question.set_vm(vm.name);
+  if (boots && hypervisor::is_real_guest(vm.record.spec())) *question.mutable_to_boot() = vm.record;
+  return question;
+}
+
 }  // namespace
 
 absl::StatusOr<const Host*> RestartInquiry::find_host(const Vm& vm, bool elsewhere) {
   if (absl::Status status = check_records(vm, elsewhere); !status.ok()) return status;
+  if (probes_.empty()) {
+    give_up_ = helpers_.context.now() + kTimeToAnswer;
+    cluster::StorageProbe question = question_for(vm.owner->name, vm, /*boots=*/!elsewhere);
+    if (inspects_) question.mutable_blocker();
+    probes_[vm.owner->name] = helpers_.probes.ask(std::move(question), [] {});
+  }
   // Wherever the next process starts, the storage must first hear from this host that the last has ended.
   absl::Status status = check_storage_of(*vm.owner);
   absl::StatusOr<const Host*> host = vm.owner;
@@ -91,10 +107,8 @@ absl::StatusOr<const Host*> RestartInquiry::find_destination(Wish wish) {
 }
 
 const StorageProbes::Probe& RestartInquiry::probe_of(const std::string& host) {
-  const bool is_owner = probes_.empty();
-  if (is_owner) give_up_ = helpers_.context.now() + kTimeToAnswer;
   std::shared_ptr<const StorageProbes::Probe>& probe = probes_[host];
-  if (!probe) probe = helpers_.probes.ask(host, vm_, inspects_ && is_owner);
+  if (!probe) probe = helpers_.probes.ask(question_for(host, *helpers_.context.fleet.vm(vm_), /*boots=*/true), [] {});
   return *probe;
 }
 

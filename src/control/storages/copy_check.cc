@@ -3,6 +3,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "control/placement/pools/host_storage.h"
 #include "control/state/canonical_bytes.h"
 
@@ -22,12 +24,24 @@ bool can_witness(const Host& host, const std::string& id) {
   return host.up() && storage.id() == id && !storage.unconfirmed() && storage.refusal().empty();
 }
 
+// Whether the verdict on this copy can stand with no witness. Once every host that had the original is fenced or
+// removed, the first copy by name takes its place, and the others are compared with that. Guests' marks still keep them
+// from booting on it if it is old.
+bool may_have_original(const Fleet& fleet, const Host& copy) {
+  return std::ranges::any_of(fleet.hosts() | std::views::values, [&](const Host& host) {
+    const v1::HostStorage& storage = host.record.storage();
+    if (storage.id() != copy.record.storage().id() || host.record.fenced() || host.record.removed()) return false;
+    return !storage.is_copy() || (host.up() && !storage.unconfirmed() && host.name < copy.name);
+  });
+}
+
 v1::HostStorage as_copy(v1::HostStorage found, const std::string& witness) {
   found.set_is_copy(true);
-  found.set_refusal(
-      fmt::format("--storage-dir is a copy of storage {}: host {} has that id too, and does not see what this one "
-                  "writes. Mount the same folder on both, and restart the agent whose mount you changed",
-                  found.id(), witness));
+  found.set_refusal(fmt::format(
+      "--storage-dir is a copy of storage {}: host {} has that id too, and does not see what this one "
+      "writes. Mount the same folder on both, and restart the agent whose mount you changed; or if that host "
+      "is gone for good, fence it",
+      found.id(), witness));
   return found;
 }
 
@@ -40,7 +54,9 @@ bool CopyCheck::takes_on(const Host& host, const v1::HostStorage& found, uint64_
   const auto earlier = checks_.find(host.name);
   if (earlier != checks_.end()) {
     const Check& check = earlier->second;
-    if (check.question.run().run() == host.record.run() && same(check.found, found)) return true;
+    const bool is_same_file =
+        check.question.run().run() == host.record.run() && check.question.registration() == registration;
+    if (is_same_file && same(check.found, found)) return true;
     checks_.erase(earlier);
   }
   if (registration == 0 || !storage_to_record(host, found).refusal().empty()) return false;
@@ -104,7 +120,8 @@ bool CopyCheck::advance(const Host& host, Check& check) {
   }
   v1::HostStorage before = host.record.storage();
   before.clear_unconfirmed();
-  return conclude(before.is_copy() && before.id() == check.found.id() ? before : check.found);
+  const bool stands = before.is_copy() && before.id() == check.found.id() && may_have_original(context_.fleet, host);
+  return conclude(stands ? before : check.found);
 }
 
 void CopyCheck::advance_all() {

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include "control/state/keys.h"
+#include "storage/guest_mark.h"
 #include "storage/storage_mark.h"
 
 namespace baton::control {
@@ -16,9 +17,8 @@ constexpr size_t kMostAsked = 256;
 
 // Empty unless it is a real guest that runs with a disk that it may write.
 std::string storage_written_by(const Vm& vm) {
-  const auto& disks = vm.record.spec().qemu().disks();
   const bool runs = vm.owner->up() && vm.record.running_run() != 0 && vm.record.epoch_run() != 0;
-  return runs && !std::ranges::all_of(disks, &v1::QemuDisk::read_only) ? vm.owner->record.storage().id() : "";
+  return runs && storage::has_writable_disk(vm.record.spec()) ? vm.owner->record.storage().id() : "";
 }
 
 }  // namespace
@@ -33,11 +33,20 @@ uint64_t StorageMarks::mark_of(const std::string& storage) const {
   return recorded ? recorded->mark : 0;
 }
 
+uint64_t StorageMarks::highest_guest_mark_of(const std::string& storage) const {
+  const uint64_t* highest = find(highest_guest_marks_, storage);
+  return highest ? *highest : 0;
+}
+
 void StorageMarks::on_host(const Host& host) {
   for (const Vm* vm : host.vms) list(vm->name, storage_written_by(*vm));
 }
 
 void StorageMarks::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  if (vm && vm->record.has_mark()) {
+    uint64_t& highest = highest_guest_marks_[vm->record.storage()];
+    highest = std::max(highest, vm->record.mark().number());
+  }
   vm ? list(vm->name, storage_written_by(*vm)) : list(before.name(), "");
 }
 

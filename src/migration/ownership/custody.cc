@@ -249,11 +249,12 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   wants_to_resume_ = wants_to_start_ = false;
   Wish wish = reconcile(now, actions);
   if (!wish) wish = release(actions);
-  const Time claim_due = advance_claim(now, actions);
+  Time claim_due = advance_claim(now, actions);
   // The VM must not be listed as running meanwhile.
   if (wish && wish->kind() == Change::POWERED_OFF && awaits_claim(*wish) && !claim_.obstacle().why().empty())
     wish = change(Change::STOPPED, 0);
   if (wish && awaits_claim(*wish)) wish = notice_of(*wish);
+  claim_due = std::min(claim_due, advance_mark(now, wish));
   if (!wish) wish = report_start();
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
 

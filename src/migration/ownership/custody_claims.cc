@@ -226,6 +226,7 @@ Custody::Wish Custody::start_once_claimed(Actions& actions) {
         failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the VM has yet to start: " + claim_.obstacle().why());
     return withdrawal;
   }
+  if (awaits_mark()) return std::nullopt;
   process_ = Process::kSilent;
   newest_epoch_started_ = next_start_->epoch();
   next_start_->mutable_identity()->set_first_token(claim_.first_token());
@@ -240,7 +241,7 @@ void Custody::note_disks() {
   for (const v1::QemuDisk& disk : record().spec().qemu().disks()) {
     if (!disk.read_only()) images.push_back(fmt::format("{}/{}", qemu::kImageFolder, disk.image()));
   }
-  claim_.on_disks(std::move(images));
+  claim_.on_disks(std::move(images), record());
 }
 
 void Custody::abandon_start() {

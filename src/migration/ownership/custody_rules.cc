@@ -56,7 +56,9 @@ Custody::Wish Custody::reconcile(Time now, Actions& actions) {
 Custody::Wish Custody::without_process(Time now, Actions& actions) {
   const cluster::Attempt& attempt = record().attempt();
   if (next_start_) {
-    const bool is_called_off = record().power() != cluster::VmRecord::ON && claim_.obstacle().disk_is_locked();
+    const bool is_refused = claim_.doubts_marks() && !claim_.obstacle().why().empty();
+    const bool is_called_off =
+        record().power() != cluster::VmRecord::ON && (claim_.obstacle().disk_is_locked() || is_refused);
     const bool stands = !is_called_off && record().epoch() == next_start_->epoch() && host_.name.is(record().owner()) &&
                         record().lineage() == next_start_->identity().lineage() && !record().deleting();
     const bool is_cut_off = give_back_ == GiveBack::kIfCutOff && claim_.is_cut_off(now, kStartWaitsForStorage);

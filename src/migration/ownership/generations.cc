@@ -152,6 +152,8 @@ void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, con
   record.set_epoch(copy.epoch());
   record.set_epoch_run(run);
   record.set_started_epoch(copy.epoch());
+  // It may have been booted since the backup, so its host marks it again.
+  if (record.has_mark()) record.mutable_mark()->clear_is_open();
   record.set_running_run(copy.given_up() ? 0 : run);
   record.set_first_epoch(std::min(record.first_epoch(), copy.epoch() - 1));
   record.set_last_attempt(std::max(record.last_attempt(), copy.newest_attempt()));

@@ -19,7 +19,8 @@ uint64_t raise_mark(const storage::Folder& folder, uint64_t recorded) try {
   // It changes the umask.
   ::unshare(CLONE_FS);
   const uint64_t found = folder.size_of(storage::kMarkName);
-  if (found < recorded) throw std::runtime_error(storage::describe_old_copy(found, recorded));
+  if (found < recorded)
+    throw std::runtime_error("the folder is an old copy: " + storage::describe_marks(found, recorded));
   return folder.extend(storage::kMarkName, found + 1);
 } catch (const std::runtime_error& error) {
   log::warning("cannot raise the storage's mark", {{"why", error.what()}});

@@ -221,7 +221,7 @@ void FolderStorage::call(DiskCall call, const std::string& path, const std::stri
     done(std::move(result));
   };
   call.offset = expects_sound_mount_ ? 1 : 0;
-  const std::string ids = cluster_.value + (expected_id_.empty() ? "" : '/' + expected_id_);
+  const std::string ids = cluster_.value + (expected_id_.empty() ? "" : '/' + expected_id_ + '/' + expected_file_);
   workers_->add({calls_, call, folder_.native() + '\0' + ids + '\0' + path + '\0' + content});
 }
 

@@ -22,6 +22,9 @@ constexpr std::string_view kHidesLocks =
     "other hosts do not see a guest's locks, so nothing would keep a second QEMU off its disk after a false fence";
 constexpr std::string_view kWritesLate =
     "a write that has timed out may still reach the server, even after the guest has moved and written there again";
+constexpr std::string_view kAnswersFromCache =
+    "a question that the server does not answer in time is answered from this host's cache, so a claim that is out of "
+    "date could pass";
 
 // A type stands for all that begin with it.
 constexpr std::array kRules{
@@ -30,7 +33,7 @@ constexpr std::array kRules{
     Rule{"nfs", "local_lock=posix", kHidesLocks}, Rule{"nfs", "soft", kWritesLate},
     Rule{"nfs", "softerr", kWritesLate},          Rule{"cifs", "nobrl", kHidesLocks},
     Rule{"smb3", "nobrl", kHidesLocks},           Rule{"gfs2", "localflocks", kHidesLocks},
-    Rule{"ocfs2", "localflocks", kHidesLocks},
+    Rule{"ocfs2", "localflocks", kHidesLocks},    Rule{"nfs", "softreval", kAnswersFromCache},
 };
 
 }  // namespace

@@ -1,6 +1,8 @@
 // Each call opens the folder afresh, and checks through that descriptor that it is the right one.
 #include "storage/folder/storage_calls.h"
 
+#include <sstream>
+
 #include "base/system_error.h"
 #include "storage/folder/folder.h"
 #include "storage/folder/shared_files.h"
@@ -24,9 +26,8 @@ struct Request {
       return word;
     };
     root = take();
-    const fs::path ids = take();
-    cluster.value = ids.has_parent_path() ? ids.parent_path() : ids;
-    storage_id = ids.has_parent_path() ? ids.filename() : "";
+    std::istringstream expected(take());
+    std::getline(std::getline(std::getline(expected, cluster.value, '/'), storage_id, '/'), expected_file);
     path = take();
     content = given;
   }
@@ -37,6 +38,7 @@ struct Request {
   fs::path root;
   ClusterId cluster;
   std::string storage_id;
+  std::string expected_file;
   fs::path path;
   std::string_view content;
 };
@@ -65,6 +67,9 @@ std::string check_folder(const Folder& folder, const Request& request) {
   const bool searches =
       request.kind == DiskCall::kStorageReadNewest || request.kind == DiskCall::kStorageReadNewestClaim;
   const bool takes_a_vm_on = (searches || request.kind == DiskCall::kStorageWriteDraft) && request.number == 0;
+  const bool may_sign = takes_a_vm_on || request.kind == DiskCall::kStorageCreateClaim;
+  if (may_sign && !request.expected_file.empty() && folder.size_of(request.expected_file) == 0)
+    return "--storage-dir has been replaced by a folder that lacks " + request.expected_file;
   return request.sound && takes_a_vm_on ? folder.mount_refusal() : "";
 }
 
@@ -119,10 +124,24 @@ Result look_for_lock(const fs::path& image, std::string_view vm) {
 
 Result look_for(const fs::path& file) {
   const Descriptor folder{::open(file.parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)};
+  if (folder && !file.has_filename()) return {kOk};
   const std::optional<uint64_t> size = folder ? fresh_size(folder, file.filename(), 0) : std::nullopt;
   if (!size && errno != ENOENT && errno != ENOTDIR && errno != EINVAL)
     throw_system_error("cannot look for " + file.string());
-  return {size ? kOk : kAbsent, size.value_or(0)};
+  if (!size) return {kAbsent};
+  struct statx status {};
+  if (::statx(folder.get(), file.filename().c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0)
+    throw_system_error("cannot look for " + file.string());
+  const int64_t born_ns =
+      (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime.tv_sec * std::nano::den + status.stx_btime.tv_nsec : 0;
+  return {kOk, *size, std::to_string(status.stx_ino) + ' ' + std::to_string(born_ns)};
+}
+
+// The images' folder is the operator's, and may be a link.
+uint64_t extend(const Folder& folder, const Request& request) {
+  const fs::path images = "images";
+  if (*request.path.begin() != images) return folder.extend(request.path, request.number);
+  return Folder(request.root / images).extend(request.path.lexically_relative(images), request.number);
 }
 
 Result carry_out(const Request& request) {
@@ -147,7 +166,7 @@ Result carry_out(const Request& request) {
       folder.overwrite(request.path, request.content);
       return {kOk};
     case DiskCall::kStorageExtend:
-      return {kOk, folder.extend(request.path, request.number)};
+      return {kOk, extend(folder, request)};
     case DiskCall::kStoragePublish:
       return publish(folder, request);
     case DiskCall::kStorageWriteDraft:

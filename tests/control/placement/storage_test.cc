@@ -95,6 +95,28 @@ TEST_F(StorageTest, AHostWhoseVmIsDownKeepsItsStorage) {
   EXPECT_EQ(storage_of("a").refusal(), "");
 }
 
+TEST_F(StorageTest, NewVmsAreSpreadOverHostsThatDifferInTheirStorage) {
+  finds("b", "id: 'second'");
+  std::map<std::string, int> vms{{"a", 1}};
+  for (int i = 0; i < 5; ++i)
+    ++vms[call(&Api::create_vm, fmt::format("name: 'new-{}' spec {{ memory_bytes: 1048576 }}", i))->host()];
+  EXPECT_THAT(vms, testing::ElementsAre(testing::Pair("a", 3), testing::Pair("b", 3)));
+}
+
+TEST_F(StorageTest, ACopyTakesTheOriginalsPlaceOnceEveryHostOfThatIsFenced) {
+  host("a").go_silent();
+  finds("b", "id: 'first' refusal: 'a copy' is_copy: true");
+  wait(30s);
+  const auto is_still_a_copy = [this] {
+    host("b").send(parse<cluster::HostMessage>("storage_found { id: 'first' } registration: 1"));
+    wait(1s);
+    return storage_of("b").is_copy();
+  };
+  EXPECT_TRUE(is_still_a_copy());
+  fence("a");
+  EXPECT_FALSE(is_still_a_copy());
+}
+
 TEST_F(StorageTest, AHostWhoseMountIsRefusedKeepsItsVmsAndIsGivenNoOther) {
   finds("a", "id: 'first' refusal: 'it is soft'");
   finds("b", "id: 'first' refusal: 'it is soft'");

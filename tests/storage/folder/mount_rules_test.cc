@@ -43,6 +43,10 @@ TEST(MountRules, RefuseWritesThatTimeOut) {
     EXPECT_THAT(refusal_of_mount("nfs4", nfs("vers=4.2," + option)), HasSubstr("vers=4.2,hard,lookupcache=positive"));
 }
 
+TEST(MountRules, RefuseAnswersFromACacheWhileTheServerIsAway) {
+  EXPECT_THAT(refusal_of_mount("nfs4", nfs("vers=4.2,hard,softreval")), HasSubstr("with softreval"));
+}
+
 TEST(MountRules, DoNotApplyOneFilesystemsOptionsToAnother) {
   EXPECT_EQ(refusal_of_mount("ocfs2", "rw,vers=3,soft"), "");
   EXPECT_EQ(refusal_of_mount("fuse.glusterfs", "rw,user_id=0,group_id=0,allow_other"), "");

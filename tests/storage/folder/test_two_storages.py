@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from support.cluster import SMALL, baton, eventually
+from support.store import mounted
 
 
 def storage_of(cluster, host):
@@ -114,6 +115,25 @@ def test_no_vm_restarts_on_a_host_that_has_a_copy_of_its_storage(cluster, second
     assert cluster.read("db", 1) == 111
 
 
+def test_a_copy_that_is_read_only_as_its_agent_starts_gets_no_vm_and_is_checked_later(cluster, second, tmp_path):
+    eventually(lambda: len(list(cluster.dir.glob("storage/hosts/*/1"))) == 3, "every host")
+    shutil.copytree(cluster.dir / "storage", tmp_path / "copy", ignore=shutil.ignore_patterns(".draft-*"))
+    cluster.run("host", "cordon", "host-1", "--reason", "to leave only host-2")
+    run = cluster.json("host", "show", "host-2")["run"]
+    with mounted(tmp_path / "copy", "-o", "bind,ro", tmp_path / "copy"):
+        mount(cluster, "host-2", tmp_path / "copy")
+        eventually(lambda: cluster.json("host", "show", "host-2")["run"] != run, "its next run")
+        storage_of(cluster, "host-2")
+        cluster.crash("host-0")
+        cluster.fence("host-0")
+
+    def is_noticed():
+        assert cluster.host_of("db") == "host-0"
+        return is_copy(cluster, "host-2")
+
+    eventually(is_noticed, "the copy to be noticed")
+
+
 def test_a_copy_stays_one_while_no_host_has_the_original(cluster, second, tmp_path):
     mount_a_copy(cluster, "host-2", tmp_path / "copy")
     eventually(lambda: is_copy(cluster, "host-2"), "the copy to be noticed")
@@ -138,6 +158,7 @@ def test_a_witness_that_has_a_copy_does_not_condemn_the_original(cluster, tmp_pa
     cluster.restart("host-0")
     storage_of(cluster, "host-0")
     assert not is_copy(cluster, "host-0")
+    eventually(lambda: is_copy(cluster, "host-1"), "the witness's copy to be noticed")
 
 
 def test_hosts_that_all_change_to_a_copy_take_it_for_their_storage(cluster, tmp_path):

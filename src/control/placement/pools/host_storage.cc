@@ -13,7 +13,10 @@ bool needs_its_storage(const cluster::VmRecord& vm, const Host& host) {
   if (vm.owner() != host.name) {
     return vm.attempt().destination() == host.name && vm.attempt().state() != cluster::Attempt::OPEN;
   }
-  const bool is_new = vm.started_epoch() == 0 && vm.running_run() == 0 && vm.power() == cluster::VmRecord::ON;
+  if (!vm.storage().empty()) return vm.storage() == host.record.storage().id();
+  // A recovery from a backup forgets that the VM has run.
+  const bool is_new =
+      vm.started_epoch() == 0 && vm.running_run() == 0 && vm.power() == cluster::VmRecord::ON && !vm.has_backed_up();
   return !is_new && (hypervisor::is_real_guest(vm.spec()) || vm.running_run() != host.record.run());
 }
 
@@ -26,7 +29,10 @@ v1::HostStorage storage_to_record(const Host& host, const v1::HostStorage& found
   v1::HostStorage storage;
   storage.set_id(stays ? id : found.id());
   storage.set_refusal(stays ? storage::describe_wrong_storage(found.id(), id) : found.refusal());
-  storage.set_is_copy(!stays && found.is_copy());
+  // A mount that is refused is not checked, so it keeps its last verdict.
+  const bool was_copy = host.record.storage().is_copy() && id == found.id() && !found.refusal().empty();
+  storage.set_is_copy(!stays && (found.is_copy() || was_copy));
+  storage.set_unconfirmed(!stays && found.unconfirmed());
   return storage;
 }
 
