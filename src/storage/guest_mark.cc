@@ -129,7 +129,8 @@ void GuestMarker::on_checked(const MarkCheck& found, const cluster::GuestMark& r
   cluster::GuestMark mark;
   mark.set_is_open(need_ == Need::kOpen);
   // It is above every number that an operator has been offered, so an earlier acceptance does not give it up.
-  mark.set_number(1 + std::max({terms.mark(), terms.highest_guest_mark(), recorded.number(), found.accepted}));
+  const uint64_t highest = std::max({terms.mark(), terms.highest_guest_mark(), recorded.number(), found.accepted});
+  mark.set_number(std::min(highest + 1, kHighestMark));
   registry_.storage().extend(mark_file(vm_.value), 1 + std::max(found.count, recorded.count()),
                              then([this, mark](const Result& result) { on_extended(result, mark); }));
 }

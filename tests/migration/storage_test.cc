@@ -225,5 +225,33 @@ TEST_F(LockedDisk, DoesNotHoldUpAStop) {
   EXPECT_THAT(host.record_is("owner: 'a' epoch: 6 epoch_run: 1 power: OFF"), Contains("store POWERED_OFF"));
 }
 
+// The guest has run before, and the controller records marks.
+class MarkedGuest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster::StorageTerms terms;
+    terms.set_highest_guest_mark(0);
+    host.storage().registry().set_terms(terms);
+    ASSERT_THAT(host.record_is("owner: 'a' epoch: 5 started_epoch: 4"), ElementsAre("store RECOVER"));
+  }
+
+  Host host{"a", /*real=*/true};
+};
+
+TEST_F(MarkedGuest, BootsOnlyOnceItsRecordHasTheNewMark) {
+  EXPECT_THAT(host.recovered(5, "", "started_epoch: 4"), ElementsAre("store MARKED"));
+  EXPECT_THAT(host.pass(10s), testing::Each("store MARKED"));
+  const std::string mark = "mark { " + host.change().mark().ShortDebugString() + " }";
+  EXPECT_THAT(host.record_is("owner: 'a' epoch: 6 epoch_run: 1 " + mark), ElementsAre("launch", "vm start"));
+}
+
+TEST_F(MarkedGuest, CanBeStoppedWhileItsFolderIsRefused) {
+  EXPECT_THAT(host.recovered(5, "", "mark { count: 3 number: 3 }"), IsEmpty());
+  EXPECT_THAT(host.custody().claim_obstacle().why(), HasSubstr("--mark 3"));
+  EXPECT_THAT(host.record_is("owner: 'a' epoch: 6 epoch_run: 1 power: OFF mark { count: 3 number: 3 }"),
+              ElementsAre("store POWERED_OFF"));
+  EXPECT_FALSE(host.change().has_mark());
+}
+
 }  // namespace
 }  // namespace baton::migration

@@ -72,7 +72,7 @@ bool note_mark(cluster::VmRecord& record, const HostName& host, const cluster::C
   const cluster::GuestMark& mark = change.mark();
   const bool is_owners = host.is(record.owner()) && change.epoch() == record.epoch();
   if (!is_owners || !hypervisor::is_real_guest(record.spec()) || mark.count() <= record.mark().count()) return false;
-  if (std::max(mark.count(), mark.number()) >= storage::kHighestMark) return false;
+  if (mark.number() > storage::kHighestMark) return false;
   *record.mutable_mark() = mark;
   record.mutable_mark()->DiscardUnknownFields();
   if (record.storage().empty() && is_valid_name(change.storage())) record.set_storage(change.storage());

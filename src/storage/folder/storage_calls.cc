@@ -68,7 +68,7 @@ std::string check_folder(const Folder& folder, const Request& request) {
       request.kind == DiskCall::kStorageReadNewest || request.kind == DiskCall::kStorageReadNewestClaim;
   const bool takes_a_vm_on = (searches || request.kind == DiskCall::kStorageWriteDraft) && request.number == 0;
   const bool may_sign = takes_a_vm_on || request.kind == DiskCall::kStorageCreateClaim;
-  if (may_sign && !request.expected_file.empty() && folder.size_of(request.expected_file) == 0)
+  if (may_sign && !request.expected_file.empty() && !fs::exists(request.root / request.expected_file))
     return "--storage-dir has been replaced by a folder that lacks " + request.expected_file;
   return request.sound && takes_a_vm_on ? folder.mount_refusal() : "";
 }

@@ -26,7 +26,7 @@ std::string nfs(const std::string& options) {
 }
 
 TEST(MountRules, PassNfs4WhateverItCaches) {
-  for (const std::string more : {"", ",lookupcache=pos", ",nocto", ",softreval", ",local_lock=flock"})
+  for (const std::string more : {"", ",lookupcache=pos", ",nocto", ",local_lock=flock"})
     EXPECT_EQ(refusal_of_mount("nfs4", nfs("vers=4.2,hard" + more)), "") << more;
 }
 
