@@ -84,7 +84,8 @@ void StorageProber::on_inspected(const VmName& vm, const vm::Event& event) {
   awaited.mapped().first.set_vfio_start_us(event.vfio_start_us());
   if (!event.inspected().empty()) {
     v1::Failure& blocker = *awaited.mapped().first.mutable_blocker();
-    blocker.set_reason(event.rejected() ? v1::REASON_INCOMPATIBLE : v1::REASON_VM_BLOCKED);
+    blocker.set_reason(v1::REASON_VM_BLOCKED);
+    blocker.set_could_restart(event.rejected());
     blocker.set_detail(event.inspected());
     blocker.set_advice(event.remedy());
   }

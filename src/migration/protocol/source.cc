@@ -304,7 +304,7 @@ void Source::count_undone_pause(Time now) {
 // A hung device would hold up any other attempt too. A VM whose device died is started again, with new devices.
 void Source::on_trouble(const vm::Event& event, Actions& actions) {
   if (!event.remedy().empty()) {
-    cluster::Ending ending = failed_ending(v1::REASON_INCOMPATIBLE, Retry::kUseless, event.failed(), event.remedy());
+    cluster::Ending ending = failed_ending(v1::REASON_VM_BLOCKED, Retry::kUseless, event.failed(), event.remedy());
     ending.set_blameless(true);
     return end(std::move(ending), actions);
   }
