@@ -201,7 +201,7 @@ void Sender::open(uint64_t attempt, const vm::BeginPrecopy& begin) {
 
 void Sender::start_streams() {
   images_ = {};
-  name_check_.emplace(machine_.images());
+  name_check_.emplace(machine_.images(), NameCheck::Purpose::kAttempt);
   unsent_.on_attempt();
   stream_.emplace(shared_);
   // The destination begins once the source has ended, and is taken to be as fast.

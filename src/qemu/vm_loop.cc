@@ -49,7 +49,7 @@ void VmLoop::serve() {
     if (machine_) machine_->on_wake(poller_);
     if (vfio_sender_) vfio_sender_->on_wake();
     if (sender_) sender_->on_wake();
-    if (inspection_) answer_inspection();
+    answer_inspection();
     if (mark_) tell_mark();
     if (devices_) devices_->on_wake(poller_, handover_);
     if (!serve_agent()) return;
@@ -159,22 +159,27 @@ void VmLoop::ping_qemu(const vm::Command& ping) {
 }
 
 void VmLoop::inspect() {
+  inspection_.emplace(machine_->images(), NameCheck::Purpose::kInspection);
+  inspected_images_.reset();
   if (std::exchange(asking_about_caches_, true)) return;
   ask_about_scsi_caches(machine_->disks(), machine_->monitor(), [this](const std::string& trouble) {
     asking_about_caches_ = false;
     cache_trouble_ = trouble;
-    inspection_.emplace(machine_->images());
   });
 }
 
-// It makes the checks that each attempt makes. Trouble with no remedy is the storage's, and may pass.
+// It makes the checks that each attempt makes, and those of a boot. Trouble with no remedy is the storage's, and may
+// pass. What prevents a start is said even if QEMU hangs, since that is when a guest is restarted.
 void VmLoop::answer_inspection() {
-  const std::optional<NameCheck::Result> images = inspection_->take_result();
-  if (!images) return;
+  if (inspection_) inspected_images_ = inspection_->take_result();
+  if (!inspected_images_) return;
   inspection_.reset();
+  if (asking_about_caches_ && !inspected_images_->prevents_start) return;
+  const NameCheck::Result images = *std::exchange(inspected_images_, std::nullopt);
   std::optional<Sender::Obstacle> obstacle = sender_->lasting_obstacle();
   if (!obstacle && !cache_trouble_.empty()) obstacle = {cache_trouble_, kRemedyForScsiCache};
-  if (!images->remedy.empty()) obstacle = {images->trouble, images->remedy, /*prevents_start=*/true};
+  if (images.prevents_start || (!obstacle && !images.remedy.empty()))
+    obstacle = {images.trouble, images.remedy, images.prevents_start};
   vm::Event event;
   event.set_inspected(obstacle ? obstacle->trouble : "");
   event.set_remedy(obstacle ? obstacle->remedy : "");

@@ -75,6 +75,7 @@ class VmLoop final : private handover::Backend {
   std::unique_ptr<WholeReceiver> whole_receiver_;
   std::unique_ptr<WholeSender> whole_sender_;
   std::optional<NameCheck> inspection_;
+  std::optional<NameCheck::Result> inspected_images_;
   std::string cache_trouble_;
   std::optional<MarkRaiser> mark_;
   handover::Handover handover_{*this};

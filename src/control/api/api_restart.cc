@@ -5,6 +5,7 @@
 #include "control/parts.h"
 #include "control/placement/booking.h"
 #include "control/requests/etags.h"
+#include "hypervisor/backends.h"
 #include "migration/ownership/record.h"
 
 namespace baton::control {
@@ -66,6 +67,10 @@ absl::StatusOr<Calls::Write> plan_restart(Parts& parts, const v1::RestartVmReque
   if (request.elsewhere()) parts.recovery_room.update();
   const absl::StatusOr<const Host*> destination = inquiry.find_host(*vm, request.elsewhere());
   if (!destination.ok()) return destination.status();
+  if (const v1::Failure* defect = inquiry.defect(*vm)) {
+    return refused("VM {} is left running, since it could not start again: {}; {}", name, defect->detail(),
+                   defect->advice());
+  }
 
   Calls::Write write{.transaction = {.conditions = {context.store.in_this_timeline()}},
                      .names = {name},
@@ -84,7 +89,9 @@ absl::StatusOr<Calls::Write> plan_restart(Parts& parts, const v1::RestartVmReque
 }  // namespace
 
 void Api::restart_vm(const Caller& caller, v1::RestartVmRequest request, Reply<v1::Vm> reply) {
-  const auto inquiry = std::make_shared<RestartInquiry>(parts_.restart_inquiries.helpers(), request.name());
+  const Vm* vm = parts_.context.fleet.vm(request.name());
+  const bool inspects = !vm || hypervisor::is_real_guest(vm->record.spec());
+  const auto inquiry = std::make_shared<RestartInquiry>(parts_.restart_inquiries.helpers(), request.name(), inspects);
   parts_.calls.change(
       {caller, "RestartVm", request}, std::move(reply),
       [this, request, inquiry] { return plan_restart(parts_, request, *inquiry); },

@@ -141,8 +141,9 @@ bool is_free_to_move(const Vm& vm, const v1::Settings& settings, const Context& 
   return !foreseen_failure(vm, settings, context, reports);
 }
 
+// An agent of an earlier release says INCOMPATIBLE of a VM that could restart.
 bool prevents_start(const v1::Failure& defect) {
-  return defect.reason() != v1::REASON_NONE && defect.reason() != v1::REASON_INCOMPATIBLE;
+  return defect.reason() != v1::REASON_NONE && defect.reason() != v1::REASON_INCOMPATIBLE && !defect.could_restart();
 }
 
 }  // namespace baton::control

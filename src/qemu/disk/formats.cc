@@ -23,7 +23,14 @@ struct Qcow2Header {
   uint32_t version;
   uint64_t backing_file_offset;
   uint32_t backing_file_size;
-  std::array<uint32_t, 13> other_fields;
+  uint32_t cluster_bits;
+  uint64_t size;
+  uint32_t crypt_method;
+  uint32_t l1_size;
+  uint64_t l1_table_offset;
+  std::array<uint32_t, 3> refcount_fields;
+  uint32_t nb_snapshots;
+  uint64_t snapshots_offset;
   // From version 3.
   uint64_t incompatible_features;
   std::array<uint32_t, 5> more_fields;
@@ -114,6 +121,32 @@ std::optional<BackingFile> backing_file_in(std::string_view header) {
   const std::string_view extensions = part_of(header.substr(0, offset), fields.length(), header.size());
   return BackingFile{.name = std::string(part_of(header, offset, be32toh(fields.backing_file_size))),
                      .format = std::string(backing_format_in(extensions))};
+}
+
+// The rest of the first cluster has the header's extensions and that name.
+void erase_backing_file(std::string& start) {
+  constexpr uint32_t kMostClusterBits = 21;
+  const uint32_t bits = std::min(be32toh(Qcow2Header::at_start_of(start).cluster_bits), kMostClusterBits);
+  const auto erase = [&](size_t from, size_t to) {
+    for (size_t at = from; at < std::min(to, start.size()); ++at) start[at] = '\0';
+  };
+  erase(offsetof(Qcow2Header, backing_file_offset), offsetof(Qcow2Header, cluster_bits));
+  erase(offsetof(Qcow2Header, incompatible_features), size_t{1} << bits);
+}
+
+std::optional<ByteRange> only_cluster_table_in(std::string_view header) {
+  // QEMU opens no image that has more.
+  constexpr uint64_t kLargestTable = 32 << 20;
+  const Qcow2Header fields = Qcow2Header::at_start_of(header);
+  const uint64_t size = be32toh(fields.l1_size) * sizeof(uint64_t);
+  if (fields.nb_snapshots != 0 || size > kLargestTable) return std::nullopt;
+  return ByteRange{be64toh(fields.l1_table_offset), size};
+}
+
+bool is_kernel(std::string_view header) {
+  constexpr std::array<Signature, 2> kKernels{{{"Linux", "HdrS", 0x202}, {"ELF", "\177ELF"}}};
+  constexpr std::string_view kMultiboot = "\x02\xb0\xad\x1b";
+  return !format_among(kKernels, header).empty() || header.find(kMultiboot) != std::string_view::npos;
 }
 
 std::string problem_with_foreign_format(std::string_view header, const std::string& name) {

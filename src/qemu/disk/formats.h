@@ -1,6 +1,7 @@
 // Tells a disk image's format by its first bytes.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -18,6 +19,19 @@ struct BackingFile {
 };
 // The header must have passed problem_with_qcow2().
 std::optional<BackingFile> backing_file_in(std::string_view header);
+
+// Of a qcow2 image's first bytes, leaves only what `qemu-img rebase -u` would not change.
+void erase_backing_file(std::string& start);
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+// A qcow2 image's L1 table, which is all zeros while the image has no data. Nothing if its snapshots have others.
+std::optional<ByteRange> only_cluster_table_in(std::string_view header);
+
+// It has the signature of a kind that QEMU boots: Linux's, Multiboot or ELF.
+bool is_kernel(std::string_view header);
 
 // Each of these three says why the image cannot be used, and what to do; or nothing if it can.
 

@@ -12,14 +12,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr unsigned kWanted = STATX_TYPE | STATX_INO | STATX_BTIME | STATX_NLINK | STATX_SIZE;
+constexpr unsigned kWanted = STATX_TYPE | STATX_INO | STATX_BTIME | STATX_NLINK | STATX_SIZE | STATX_MTIME | STATX_CTIME;
+
+int64_t to_ns(const statx_timestamp& time) {
+  return time.tv_sec * std::nano::den + time.tv_nsec;
+}
 
 vm::FileIdentity identity_in(const struct statx& status) {
   vm::FileIdentity identity;
   identity.set_inode(status.stx_ino);
-  if ((status.stx_mask & STATX_BTIME) != 0) {
-    identity.set_born_ns(status.stx_btime.tv_sec * std::nano::den + status.stx_btime.tv_nsec);
-  }
+  if ((status.stx_mask & STATX_BTIME) != 0) identity.set_born_ns(to_ns(status.stx_btime));
   return identity;
 }
 
@@ -77,6 +79,22 @@ vm::FileIdentity ImageFile::identity() const {
 
 bool ImageFile::has_hard_links() const {
   return status_of(*this).stx_nlink > 1;
+}
+
+FileStamp ImageFile::stamp() const {
+  const struct statx status = status_of(*this);
+  return {status.stx_ino, status.stx_size, to_ns(status.stx_mtime), to_ns(status.stx_ctime)};
+}
+
+std::string ImageFile::read(const Descriptor& file, uint64_t offset, size_t size) const {
+  std::string bytes(size, '\0');
+  size_t done = 0;
+  for (ssize_t length = 1; length > 0 && done < size; done += length) {
+    length = ::pread(file.get(), &bytes[done], size - done, static_cast<off_t>(offset + done));
+    if (length < 0) throw_system_error("cannot read image " + name);
+  }
+  bytes.resize(done);
+  return bytes;
 }
 
 Descriptor ImageFile::open_to_read() const {

@@ -15,6 +15,20 @@ bool is_same_file(const vm::FileIdentity& left, const vm::FileIdentity& right);
 // Of the file that the path leads to now, if any. Throws if the storage cannot say.
 std::optional<vm::FileIdentity> identity_at(const std::filesystem::path& path);
 
+// Every change of a file changes this too. So does much else, such as a copy or a new owner.
+struct FileStamp {
+  uint64_t inode = 0;
+  uint64_t size = 0;
+  int64_t written_ns = 0;
+  int64_t changed_ns = 0;
+
+  bool operator==(const FileStamp&) const = default;
+  // A program can set that time back.
+  bool shows_no_write_since(const FileStamp& earlier) const {
+    return size == earlier.size && written_ns == earlier.written_ns;
+  }
+};
+
 struct ImageFile {
   using Use = ImageUse;
 
@@ -32,7 +46,10 @@ struct ImageFile {
   vm::FileIdentity identity() const;
   // These throw if the storage fails.
   bool has_hard_links() const;
+  FileStamp stamp() const;
   Descriptor open_to_read() const;
+  // Through such a descriptor. It is shorter only where the file ends.
+  std::string read(const Descriptor& file, uint64_t offset, size_t size) const;
 
   // As the spec has it; and where that led, with no link left in it.
   std::string name;

@@ -18,8 +18,6 @@ constexpr const char* kOwner = ".owner";
 constexpr const char* kReaders = ".readers";
 // No VM's name has a plus.
 constexpr std::string_view kAsBase = "+base";
-// No image's name begins with a dot.
-constexpr const char* kIndex = ".files";
 // Where files have no time of creation, a new one may have a deleted one's identity. Only the old one has this
 // attribute, with the name that the index has for it.
 constexpr const char* kLastName = "user.baton.last-name";
@@ -38,11 +36,6 @@ bool can_have_last_name(const ImageFile& image) {
   return ::getxattr(image.lasting_path().c_str(), kLastName, nullptr, 0) >= 0 || errno == ENODATA;
 }
 
-// Where hosts cannot write, no VM can become an owner, so a reader needs no record.
-bool means_read_only(int error) {
-  return error == EROFS || error == EACCES || error == EPERM;
-}
-
 // It has its parent's permissions from the start, since agents' user ids may differ between hosts.
 bool make_folder(const fs::path& folder) {
   const auto mode = static_cast<mode_t>(fs::status(folder.parent_path()).permissions());
@@ -57,7 +50,7 @@ void add_recorded_names(const fs::path& folder, const vm::FileIdentity& file, st
   fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied);
   for (; entry != end(entry); ++entry) {
     fs::path name = entry->path();
-    if (name.filename() == kIndex || name.extension() == kReaders) entry.disable_recursion_pending();
+    if (name.filename() == kImageIndex || name.extension() == kReaders) entry.disable_recursion_pending();
     if (name.extension() != kOwner && name.extension() != kReaders) continue;
     const std::optional<vm::FileIdentity> found = identity_at(name.replace_extension());
     if (found && is_same_file(*found, file)) names.insert(name);
@@ -65,6 +58,15 @@ void add_recorded_names(const fs::path& folder, const vm::FileIdentity& file, st
 }
 
 }  // namespace
+
+// Where hosts cannot write, no VM can become an owner, so a reader needs no record.
+bool means_read_only(int error) {
+  return error == EROFS || error == EACCES || error == EPERM;
+}
+
+bool means_full(int error) {
+  return error == ENOSPC || error == EDQUOT;
+}
 
 fs::path ImageUsers::record_of(const ImageFile& image) const {
   if (image.is_written()) return image.path.string() + kOwner;
@@ -74,7 +76,7 @@ fs::path ImageUsers::record_of(const ImageFile& image) const {
 
 fs::path ImageUsers::index_of(const ImageFile& image) const {
   const vm::FileIdentity file = image.identity();
-  return folder_ / kIndex / fmt::format("{}-{}", file.inode(), file.born_ns());
+  return folder_ / kImageIndex / fmt::format("{}-{}", file.inode(), file.born_ns());
 }
 
 std::optional<ImageUsers::LastUse> ImageUsers::last_use_of(const ImageFile& image) const {
@@ -93,7 +95,6 @@ bool ImageUsers::is_written_as_raw(const ImageFile& image) const {
   return !last || !last->as_qcow2;
 }
 
-// Those under which the file may have records.
 std::set<fs::path> ImageUsers::names_of(const ImageFile& image) const {
   const vm::FileIdentity file = image.identity();
   std::set<fs::path> names{image.path};
@@ -172,8 +173,7 @@ void ImageUsers::add_to_index(const ImageFile& image) const {
   ::unlink(link.c_str());
   if (make_folder(link.parent_path()) && ::symlink(target.c_str(), link.c_str()) == 0) return;
   // Storage that is full must not keep a guest from the disk that it already has.
-  const bool is_full = errno == ENOSPC || errno == EDQUOT;
-  if (errno != EEXIST && !is_full && !means_read_only(errno)) throw_system_error("cannot create " + link.string());
+  if (errno != EEXIST && !means_full(errno) && !means_read_only(errno)) throw_system_error("cannot create " + link.string());
 }
 
 void ImageUsers::record(std::span<const ImageFile> images) const {

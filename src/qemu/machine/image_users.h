@@ -18,6 +18,13 @@
 
 namespace baton::qemu {
 
+// No image's name begins with a dot.
+inline constexpr const char* kImageIndex = ".files";
+
+// These two take an errno.
+bool means_read_only(int error);
+bool means_full(int error);
+
 // As one VM sees them. Each method throws if the storage fails.
 class ImageUsers {
  public:
@@ -29,6 +36,8 @@ class ImageUsers {
   bool is_recorded(const ImageFile& image) const;
   // A guest has had it as a raw disk, and may have written anything to it.
   bool is_written_as_raw(const ImageFile& image) const;
+  // Those under which the file may have records.
+  std::set<std::filesystem::path> names_of(const ImageFile& image) const;
   // Records this VM's use of all of them; or of none, and throws.
   void record(std::span<const ImageFile> images) const;
 
@@ -41,7 +50,6 @@ class ImageUsers {
   std::filesystem::path record_of(const ImageFile& image) const;
   std::filesystem::path index_of(const ImageFile& image) const;
   std::optional<LastUse> last_use_of(const ImageFile& image) const;
-  std::set<std::filesystem::path> names_of(const ImageFile& image) const;
   bool add_record(const ImageFile& image) const;
   void add_to_index(const ImageFile& image) const;
 

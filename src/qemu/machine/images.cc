@@ -73,11 +73,11 @@ bool allows_direct_io(const ImageFile& disk) {
   return static_cast<bool>(Descriptor{::open(disk.lasting_path().c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC)});
 }
 
-std::shared_ptr<const std::vector<ImageFile>> open_all(const fs::path& folder, const v1::QemuSettings& settings) {
+Bases::Files open_all(const fs::path& folder, std::span<const NamedImage> names, bool copies_boot_files) {
   auto files = std::make_shared<std::vector<ImageFile>>();
-  for (const NamedImage& image : images_of(settings)) {
+  for (const NamedImage& image : names) {
     ImageFile& file = files->emplace_back(ImageFile::open(folder, image.name, image.use));
-    if (!file.is_disk()) file.boot_file.emplace(file.open_to_read(), file.name);
+    if (!file.is_disk() && copies_boot_files) file.boot_file.emplace(file.open_to_read(), file.name);
   }
   return files;
 }
@@ -104,23 +104,36 @@ nlohmann::json block_device(std::span<const ImageFile> images) {
 Images::Images(fs::path folder, const VmName& vm, const v1::QemuSettings& settings, bool incoming)
     : folder_(std::move(folder)),
       incoming_(incoming),
+      names_(images_of(settings)),
       users_(fs::weakly_canonical(folder_), vm),
-      files_(open_all(fs::weakly_canonical(folder_), settings)) {
+      digests_(std::make_shared<ImageDigests>(fs::weakly_canonical(folder_))),
+      files_(open_all(fs::weakly_canonical(folder_), names_, /*copies_boot_files=*/true)),
+      bases_(check(files_, incoming)) {
+  if (incoming) std::ranges::transform(*files_, std::back_inserter(arrivals_), &ImageFile::identity);
+}
+
+std::shared_ptr<Bases> Images::check(const Bases::Files& files, bool incoming) const {
   const fs::path canonical_folder = fs::weakly_canonical(folder_);
-  for (std::span rest(*files_); !rest.empty(); rest = rest.subspan(1)) {
+  for (std::span rest(*files); !rest.empty(); rest = rest.subspan(1)) {
     const ImageFile& image = rest.front();
-    if (incoming) {
-      arrivals_.push_back(image.identity());
-    } else if (const std::string conflict = users_.conflict_over(image); !conflict.empty()) {
+    if (const std::string conflict = incoming ? "" : users_.conflict_over(image); !conflict.empty()) {
       throw std::runtime_error(conflict);
     }
-    const bool is_data = image.use == ImageUse::kReadOnlyDisk && &image != &files_->front();
+    const bool is_data = image.use == ImageUse::kReadOnlyDisk && &image != &files->front();
     if (image.is_disk()) check_format(image, base_of(rest), canonical_folder, users_, incoming, is_data);
   }
+  return std::make_shared<Bases>(files, users_, digests_);
+}
+
+void Images::check_next_boot() const {
+  check(open_all(fs::weakly_canonical(folder_), names_, /*copies_boot_files=*/false), /*incoming=*/false);
 }
 
 void Images::take() {
-  if (!incoming_) users_.record(*files_);
+  if (!incoming_) {
+    users_.record(*files_);
+    bases_->record();
+  }
   taken_ = true;
 }
 

@@ -299,7 +299,7 @@ void Machine::keep_running() {
   bank_.on_vcpus_starting();
   const auto on_return = [this](const nlohmann::json&) {
     continuing_ = false;
-    has_run_ = true;
+    if (!std::exchange(has_run_, true)) images_.on_first_run();
     continue_at_ = std::max(continue_at_, Time::clock::now() + kAskAgainAfter);
     refusing_since_ = kNever;
   };
