@@ -198,7 +198,8 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(migration::describe(*vm.record.start_failures().rbegin()));
   } else {
     // Once it runs or is stopped, that is of a process that has gone, or of an attempt that is over.
-    if (!is_said_to_run(vm, reports_) && view.state() != v1::Vm::STOPPED) view.set_waiting_for(reports_.of_vm(vm.name).trouble);
+    if (!is_said_to_run(vm, reports_) && view.state() != v1::Vm::STOPPED)
+      view.set_waiting_for(reports_.of_vm(vm.name).trouble);
     if (view.waiting_for().empty()) view.set_waiting_for(reports_.warning_on(vm));
     if (view.waiting_for().empty() && vm.record.power() == cluster::VmRecord::OFF && view.state() == v1::Vm::UNKNOWN)
       view.set_waiting_for(fmt::format("waiting for host {} to record that the VM has stopped", vm.owner->name));
