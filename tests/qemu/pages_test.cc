@@ -249,6 +249,20 @@ TEST_F(Pages, ThatQemuDiscardsAreSentAgainAsZeros) {
   EXPECT_TRUE(digests_agree());
 }
 
+TEST_F(Pages, ThatQemuDiscardsBeforeTheyWereSentAreLeftOutUntilTheyAreWrittenAgain) {
+  for (uint64_t page = 512; page < 1024; ++page) write(page, 1);
+  write(3, 1);
+  scan_all();
+  qemu_discards({512 * kPageSize, 512 * kPageSize});
+  scan({});
+  EXPECT_THAT(send_round(), ElementsAre(3));
+  EXPECT_TRUE(digests_agree());
+  write(600, 2);
+  scan({600});
+  EXPECT_THAT(send_round(), ElementsAre(600));
+  EXPECT_TRUE(digests_agree());
+}
+
 TEST_F(Pages, AllArriveThoughTheyAreWrittenBetweenTheirHashingAndTheirSending) {
   std::mt19937 random(1);
   for (uint64_t page = 0; page < kPages; page += 1 + random() % 2) write(page, 1);

@@ -1,6 +1,9 @@
 // Turns bitmaps into chunks.
 #include "hypervisor/client/shared_dirty_log.h"
 
+#include <array>
+#include <cstring>
+
 #include "hypervisor/shape.h"
 
 namespace baton::hypervisor {
@@ -10,6 +13,8 @@ namespace {
 constexpr size_t kWordsACall = 16384;
 // Enough to see a hot set of a hundredth of the memory.
 constexpr size_t kMostSampledWords = 512;
+// A call reads so many pages at most to see that they need not be sent, in about 0.4 ms.
+constexpr uint64_t kPagesReadACall = 1024;
 
 void append(Run run, peer::Chunk& chunk) {
   const int size = chunk.pages_size();
@@ -38,7 +43,7 @@ SharedDirtyLog::SharedDirtyLog(std::shared_ptr<const SharedLayout> layout, uint6
     : layout_(std::move(layout)),
       first_page_(first_page),
       populated_{layout_->is_real_guests() ? 0 : layout_->populated().parts(), layout_->sharing().pages()},
-      round_(layout_->populated().words()),
+      round_(layout_->populated().words() * (layout_->is_real_guests() ? 2 : 1)),
       stride_(layout_->dirty().words() / kMostSampledWords + 1),
       sampled_((layout_->dirty().words() + stride_ - 1) / stride_) {
   sweep_on();
@@ -92,6 +97,7 @@ void SharedDirtyLog::begin_round() {
   }
   dirty_ = {layout_->dirty().parts(), static_cast<uint64_t>(std::max<int64_t>(layout_->dirty_count(), 0))};
   first_pass_ = true;
+  is_first_round_ = false;
   const SharedBitmap dirty = layout_->dirty();
   for (size_t sample = 0; sample < sampled_.size(); ++sample)
     taken_unsampled_ += std::popcount(dirty.word(sample * stride_));
@@ -134,11 +140,12 @@ void SharedDirtyLog::add(size_t index, uint64_t pages) {
 
 void SharedDirtyLog::take(Bytes most, peer::Chunk& chunk) {
   if (sweeping()) sweep_on();
+  pages_read_ = 0;
   uint64_t room = std::max<uint64_t>(most.count() / kPage.count(), 1);
   for (size_t visits = 0; room > 0 && (pages_left_ > 0 || sweeping()); ++visits) {
     // After a long search, a page that will be sent again costs less than searching on.
     const bool choosy = visits < kWordsACall;
-    if (!choosy && chunk.bytes() > 0) return;
+    if ((!choosy || pages_read_ >= kPagesReadACall) && chunk.bytes() > 0) return;
     if (!to_visit_.empty()) {
       room -= take_from_word(room, choosy, chunk);
     } else if (sweeping()) {
@@ -148,6 +155,22 @@ void SharedDirtyLog::take(Bytes most, peer::Chunk& chunk) {
       first_pass_ = false;
     }
   }
+}
+
+// The guest has given these back before any round took them, so the destination has the same zeros. A later write marks
+// them again. That the kernel calls a page absent is only a hint, since it also does so of one that it is moving.
+bool SharedDirtyLog::is_freed(Run run) {
+  const MemoryFile& memory = layout_->memory();
+  const uint64_t offset = run.first * kPage.count();
+  const size_t length = run.count * kPage.count();
+  if (is_first_round_ || pages_read_ >= kPagesReadACall || (taken(run.first / kWordBits) & mask_of(run)) != 0 ||
+      memory.resident_pages(offset, length) > 0) {
+    return false;
+  }
+  pages_read_ += run.count;
+  std::array<char, kWordBits * kPage.count()> bytes;
+  return std::cmp_equal(::pread(memory.fd(), bytes.data(), length, static_cast<off_t>(offset)), length) &&
+         bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, length - 1) == 0;
 }
 
 // Takes one run, or else moves on. Returns how many pages it took.
@@ -163,9 +186,12 @@ uint64_t SharedDirtyLog::take_from_word(uint64_t most_pages, bool choosy, peer::
     return 0;
   }
   Run run = lowest_run(word);
-  run.count = std::min(run.count, most_pages);
+  const bool is_left_out = layout_->is_real_guests() && is_freed({index * kWordBits + run.first, run.count});
+  if (!is_left_out) run.count = std::min(run.count, pages_read_ < kPagesReadACall ? most_pages : 1);
   word &= ~mask_of(run);
   pages_left_ -= run.count;
+  if (is_left_out) return 0;
+  if (layout_->is_real_guests()) taken(index) |= mask_of(run);
   append({first_page_ + index * kWordBits + run.first, run.count}, chunk);
   return run.count;
 }

@@ -43,13 +43,19 @@ class SharedDirtyLog final : public DirtyLog {
   void sweep_on();
   void add(size_t index, uint64_t pages);
   uint64_t written(size_t index) const;
+  uint64_t& taken(size_t index) { return round_[layout_->dirty().words() + index]; }
+  bool is_freed(Run run);
   uint64_t take_from_word(uint64_t most_pages, bool choosy, peer::Chunk& chunk);
 
   std::shared_ptr<const SharedLayout> layout_;
   uint64_t first_page_ = 0;
   Sweep populated_;
   Sweep dirty_;
+  // A bit for each page of this round. For a real guest, then one for each page that any round has taken.
   ZeroedWords round_;
+  bool is_first_round_ = true;
+  // In this call of take().
+  uint64_t pages_read_ = 0;
   uint64_t pages_left_ = 0;
   // The words of `round_` that this pass has yet to visit, so that no time goes on those that are 0.
   std::deque<Run> to_visit_;
