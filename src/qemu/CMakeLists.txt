@@ -18,7 +18,8 @@ baton_library(baton_vfio
   USES baton_qemu_settings baton_vm_link absl::strings xxhash)
 
 # It is loaded into QEMU, which has neither a C++ runtime nor a sanitizer's. baton-qemu carries it within itself.
-add_library(baton_shim MODULE shim/flash.cc shim/reclaim.cc shim/shim.cc shim/vfio.cc)
+add_library(baton_shim MODULE shim/flash.cc shim/reclaim.cc shim/shared_page.cc shim/shim.cc shim/threads.cc
+                              shim/vfio.cc)
 target_include_directories(baton_shim PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(baton_shim PRIVATE -fno-sanitize=all -fno-exceptions -fvisibility=hidden)
 target_link_options(baton_shim PRIVATE -fno-sanitize=all -s)
@@ -45,7 +46,7 @@ baton_library(baton_qemu
           machine/command_line.cc machine/disks.cc machine/halt_watch.cc
           machine/bases.cc machine/heard_errors.cc machine/image_digests.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
-          console/console.cc console/serial_line.cc
+          console/console.cc console/serial_line.cc process/spare_threads.cc
           network/linux_bridge.cc network/open_vswitch.cc shim/shim_link.cc
   USES baton_qemu_pages baton_log baton_messages baton_qemu_probe baton_storage_folder baton_vfio_live xxhash
        protobuf::libprotobuf)

@@ -60,7 +60,8 @@ Result check_image(const Images& images, size_t number, const vm::FileIdentity& 
   };
   if (!is_same_file(*identity, open)) {
     if (could_boot())
-      return replaced(image, "put that file back under its name, or stop and start the guest to use the new one", false);
+      return replaced(image, "put that file back under its name, or stop and start the guest to use the new one",
+                      false);
     return replaced(image, holds_data ? keep_it : "put that file back under its name", true);
   }
   if (is_base) {
@@ -72,7 +73,8 @@ Result check_image(const Images& images, size_t number, const vm::FileIdentity& 
                                           : !image.is_qcow2() && named.stamp().size < image.first_size;
   if (!is_changed) return {};
   const std::string how = image.boot_file ? "written over" : "made smaller";
-  if (could_boot()) return changed(image, how, "put it back as it was, or stop and start the guest to use it as it is", false);
+  if (could_boot())
+    return changed(image, how, "put it back as it was, or stop and start the guest to use it as it is", false);
   return changed(image, how, "put it back as it was", true);
 }
 
@@ -116,7 +118,8 @@ void NameCheck::watch(hypervisor::Poller& poller) const {
 
 std::optional<NameCheck::Result> NameCheck::take_result() {
   if (result_.wait_for(0s) == std::future_status::ready) return result_.get();
-  const bool is_late = purpose_ == Purpose::kInspection && Time::clock::now() >= began_ + kLongestComparisonInAnInspection;
+  const bool is_late =
+      purpose_ == Purpose::kInspection && Time::clock::now() >= began_ + kLongestComparisonInAnInspection;
   if (!is_late || !digests_->is_comparing()) return std::nullopt;
   return Result{.trouble = "a base of the guest's may have changed, and is being compared with what it held",
                 .remedy = "try again once the host has read all of it",

@@ -200,6 +200,7 @@ void Sender::open(uint64_t attempt, const vm::BeginPrecopy& begin) {
 }
 
 void Sender::start_streams() {
+  Machine::require_threads_to_migrate();
   images_ = {};
   name_check_.emplace(machine_.images(), NameCheck::Purpose::kAttempt);
   unsent_.on_attempt();
@@ -293,6 +294,16 @@ void Sender::throttle(uint32_t percent) {
   if (percent == machine_.throttle().percent()) return;
   machine_.throttle().set(percent);
   machine_.history().on_throttle(percent);
+}
+
+void Sender::suspend() {
+  machine_.on_may_run_elsewhere();
+  machine_.stop();
+}
+
+void Sender::on_gave_up(Time at) {
+  machine_.on_may_run_elsewhere();
+  machine_.history().on_gave_up(at);
 }
 
 void Sender::prepare_to_stop() {

@@ -59,11 +59,11 @@ class Sender final : public handover::Sender {
   void read(const vm::Read& read) override;
   void throttle(uint32_t percent) override;
   void resume() override;
-  void suspend() override { machine_.stop(); }
+  void suspend() override;
   void save() override;
   std::optional<vm::Stopped> saved() override;
   void prepare_to_stop() override;
-  void on_gave_up(Time at) override { machine_.history().on_gave_up(at); }
+  void on_gave_up(Time at) override;
 
  private:
   enum class Mode { kIdle, kPrecopy, kParking, kSaving, kClosing };
@@ -99,7 +99,7 @@ class Sender final : public handover::Sender {
   vm::DeviceStatus& report();
 
   Machine& machine_;
-  UnsentState unsent_{machine_.disks(), machine_.syncs(), machine_.monitor()};
+  UnsentState unsent_{machine_.disks(), machine_.syncs(), *machine_.shim().page(), machine_.monitor()};
   const hypervisor::SharedLayout& shared_;
   std::optional<Stream> stream_;
   Mode mode_ = Mode::kIdle;

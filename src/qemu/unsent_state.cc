@@ -41,9 +41,10 @@ void UnsentState::look_at_caches() {
   ask_about_scsi_caches(disks_, monitor_, [this](const std::string& trouble) { cache_trouble_ = trouble; });
 }
 
+// A write that fails is a change too. Without the shim only the others can be seen, since QEMU syncs each at once.
 uint64_t UnsentState::changes_to_flash() const {
   const auto flash = std::ranges::find(disks_.all(), Disks::Kind::kFlash, &Disks::Disk::kind);
-  return flash == disks_.all().end() ? 0 : syncs_.syncs_with_writes(flash->file);
+  return flash == disks_.all().end() ? 0 : page_.changes_to_flash + syncs_.syncs_with_writes(flash->file);
 }
 
 std::string UnsentState::trouble() const {

@@ -18,8 +18,8 @@ inline constexpr const char* kRemedyForScsiCache =
 // Follows one attempt after another.
 class UnsentState {
  public:
-  UnsentState(const Disks& disks, const SyncRelay& syncs, Monitor& monitor)
-      : disks_(disks), syncs_(syncs), monitor_(monitor) {}
+  UnsentState(const Disks& disks, const SyncRelay& syncs, const SharedPage& page, Monitor& monitor)
+      : disks_(disks), syncs_(syncs), page_(page), monitor_(monitor) {}
 
   // Call the first before QEMU is told to migrate. Call the second once it has been told to stop the guest, and before
   // it is told to go on, so that all is known by the time that its migration completes.
@@ -32,11 +32,11 @@ class UnsentState {
 
  private:
   void look_at_caches();
-  // QEMU syncs each change at once.
   uint64_t changes_to_flash() const;
 
   const Disks& disks_;
   const SyncRelay& syncs_;
+  const SharedPage& page_;
   Monitor& monitor_;
   std::string cache_trouble_;
   uint64_t changes_before_ = 0;

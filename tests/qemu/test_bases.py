@@ -1,8 +1,11 @@
 """A qcow2 disk over base images, which only its spec names and which nobody writes."""
 
+import os
+import re
 import shutil
 
 import pytest
+from support.cluster import eventually
 from support.faulty_file import FaultyFile
 from support.real_guests import PATIENT, Guest, fill_with_images, give_test_points, held, qemu_img
 
@@ -108,3 +111,98 @@ def test_a_guest_arrives_with_a_working_base_though_a_read_of_that_fails_in_the_
         assert base.failed_reads == 1 and guest.succeeds(MARK)
         cluster.run("migrate", "one", *PATIENT)
         assert guest.succeeds(MARK)
+
+
+def put_another_base(images, how):
+    """It has the same size, and the same time of its last write."""
+    base = images / "bases/base.raw"
+    status, kept = base.stat(), base.read_bytes()
+    if how == "replaced":
+        base.unlink()
+    base.write_bytes(kept.replace(b"from-the-base", b"from-its-heir"))
+    os.utime(base, ns=(status.st_atime_ns, status.st_mtime_ns))
+    return kept
+
+
+def guest_that_has_written(cluster, images):
+    guest = Guest(cluster, "one", "--disk", f"one.qcow2,{OVER_BOTH}")
+    assert guest.ask("write 1 11") == "ok"
+    eventually(lambda: '"digest":""' not in (images / "one.qcow2.bases").read_text(), "the bases to have been read")
+    return guest
+
+
+def refusal_to_start(cluster, name="one"):
+    cluster.run("vm", "start", name, "--no-wait")
+    return cluster.await_state("vm", name, "FAILED", "RUNNING").get("waiting_for", "")
+
+
+@pytest.mark.parametrize("how", ["replaced", "written over"])
+def test_a_guest_neither_moves_nor_restarts_nor_boots_after_a_crash_until_its_base_is_back(images, start_cluster, how):
+    cluster = start_cluster("--images", images, "--hosts", 2)
+    guest = guest_that_has_written(cluster, images)
+    boot, kept = guest.stat().boot, put_another_base(images, how)
+    failure = cluster.json("migrate", "one", *PATIENT, status=1)["failure"]
+    assert failure["reason"] == "REASON_VM_BLOCKED" and "bases/base.raw" in failure["detail"]
+    assert "stop and start" not in failure["advice"]
+    assert "is left running" in cluster.run("vm", "restart", "one", status=4).stderr
+    assert guest.stat().boot == boot
+    if how == "replaced":
+        with open(re.search(r"/proc/\d+/fd/\d+", failure["advice"])[0], "rb") as still_open:
+            assert still_open.read() == kept
+
+    os.kill(*guest.qemu_pids(), 9)
+    assert "bases/base.raw is not the base" in cluster.await_state("vm", "one", "FAILED")["waiting_for"]
+    (images / "bases/base.raw").write_bytes(kept)
+    cluster.await_state("vm", "one", "RUNNING")
+    assert guest.ask("read 1") == "ok 11" and guest.succeeds(MARK)
+    cluster.run("migrate", "one", *PATIENT)
+
+
+def test_a_copy_of_the_images_passes_and_still_knows_its_bases(images, start_cluster):
+    cluster = start_cluster("--images", images, "--hosts", 2)
+    guest = guest_that_has_written(cluster, images)
+    os.utime(images / "bases/base.raw")
+    cluster.run("migrate", "one", *PATIENT)
+    cluster.run("vm", "stop", "one", "--force")
+    shutil.rmtree(images / ".files")
+    for name in ("one.qcow2", "one.qcow2.bases", "middle.qcow2", "bases/base.raw"):
+        shutil.copyfile(images / name, images / "copy").rename(images / name)
+    cluster.run("vm", "start", "one")
+    assert guest.ask("read 1") == "ok 11" and guest.succeeds(MARK)
+    cluster.run("vm", "stop", "one", "--force")
+    put_another_base(images, "replaced")
+    assert "is not the base" in refusal_to_start(cluster)
+
+
+def test_a_record_follows_a_renamed_overlay_and_allows_a_renamed_base_a_rebase_and_a_new_overlay(images, start_cluster):
+    cluster = start_cluster("--images", images, "--hosts", 1)
+    guest = guest_that_has_written(cluster, images)
+
+    def boots_with(disk):
+        cluster.run("vm", "stop", "one", "--force")
+        cluster.run("vm", "set", "one", "--disk", disk())
+        return refusal_to_start(cluster) == ""
+
+    def rename_the_base():
+        (images / "bases/base.raw").rename(images / "old.raw")
+        qemu_img("rebase", "-u", "-b", "old.raw", "-F", "raw", images / "middle.qcow2")
+        return "one.qcow2,base=middle.qcow2,base=old.raw"
+
+    def rebase():
+        (images / "new.raw").write_bytes(bytes(2**23))
+        qemu_img("rebase", "-b", "new.raw", "-F", "raw", images / "one.qcow2")
+        return "one.qcow2,base=new.raw"
+
+    def rename_the_overlay_and_change_its_base():
+        (images / "one.qcow2").rename(images / "web.qcow2")
+        (images / "new.raw").write_bytes(b"newer".ljust(2**23, b"\0"))
+        return "web.qcow2,base=new.raw"
+
+    def begin_again():
+        overlay(images / "one.qcow2", "new.raw", "raw")
+        return "one.qcow2,base=new.raw"
+
+    assert boots_with(rename_the_base) and guest.ask("read 1") == "ok 11"
+    assert boots_with(rebase) and guest.ask("read 1") == "ok 11" and guest.succeeds(MARK)
+    assert not boots_with(rename_the_overlay_and_change_its_base)
+    assert boots_with(begin_again)

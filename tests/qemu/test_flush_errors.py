@@ -2,6 +2,7 @@
 
 import errno
 import threading
+import time
 
 import pytest
 from support import faulty_file
@@ -165,6 +166,39 @@ def test_a_passing_error_does_not_harm_a_guest_that_has_just_synced(guest, disk)
     assert_moves(guest)
     assert not disk.is_failing.is_set()
     assert guest.succeeds(sync_of("vda"))
+
+
+class AnswersAWriteLate(FailsOneSync):
+    """A sync that it fails loses a write which it has taken, and has yet to answer."""
+
+    loses_next_write = False
+
+    def _carry_out(self, operation, arguments):
+        if operation != faulty_file.WRITE or not self.loses_next_write:
+            return super()._carry_out(operation, arguments)
+        self.loses_next_write = False
+        self.is_holding_write.set()
+        self.is_failing.wait(PATIENCE_S)
+        time.sleep(0.5)
+        return arguments[16:20] + bytes(4)
+
+
+def test_a_write_that_is_in_flight_as_a_flush_fails_is_not_confirmed_however_late_it_returns(tmp_path, start_cluster):
+    (tmp_path / "images").mkdir()
+    qemu_img("create", "-f", "raw", fill_with_images(tmp_path / "images") / "db.raw", "8M")
+    with AnswersAWriteLate(tmp_path / "images/db.raw") as disk:
+        cluster = start_cluster("--images", disk.path.parent, "--hosts", 2)
+        guest = Guest(cluster, "db", "--disk", "db.raw")
+        guest.stat()
+        turn_cache_off(guest)
+        assert guest.succeeds(WRITE)
+        with copying(cluster, "db") as migration:
+            disk.loses_next_write = True
+            assert guest.succeeds(f"({WRITE} && touch /deceived) & true")
+            eventually(disk.is_holding_write.is_set, "the write")
+            disk.arm()
+        cluster.await_state("migration", migration, "FAILED", "COMPLETED")
+        assert disk.is_failing.is_set() and guest.succeeds("wait; [ ! -e /deceived ]")
 
 
 def test_a_disk_whose_write_cache_is_off_excuses_no_other(guest, disk):

@@ -243,6 +243,20 @@ def test_a_guest_whose_boot_file_is_written_over_reboots_as_it_was_and_stays_unt
     cluster.run("migrate", "db", *PATIENT)
 
 
+def test_a_guest_is_not_restarted_onto_what_is_no_kernel_or_another_disk_but_is_onto_a_new_kernel(cluster, images):
+    guest = Guest(cluster, "db", "--disk", "db.raw")
+    boot = guest.stat().boot
+    for name in ("kernel", "db.raw"):
+        kept = (images / name).rename(images / "kept")
+        (images / name).write_bytes(bytes(2**20))
+        assert f"image {name} is no longer the file" in cluster.run("vm", "restart", "db", status=4).stderr
+        kept.rename(images / name)
+    assert guest.stat().boot == boot
+    shutil.copyfile(images / "kernel", images / "new").rename(images / "kernel")
+    cluster.run("vm", "restart", "db")
+    assert guest.stat().boot != boot
+
+
 def test_a_guest_does_not_move_onto_a_disk_that_is_smaller_than_it_was_told(cluster, images):
     create(cluster, "db", "--disk", "db.raw")
     os.truncate(images / "db.raw", 2**19)

@@ -2,7 +2,7 @@
 //
 // A method that starts work may return before the work is done, and work is done in the order in which it was asked
 // for. The process calls Handover::on_time whenever something may have finished. Any method may throw, and the
-// process then says `failed` and exits. A std::system_error from start_streams() ends only the attempt.
+// process then says `failed` and exits. A std::system_error from an attempt's commands ends only that attempt.
 #pragma once
 
 #include <optional>

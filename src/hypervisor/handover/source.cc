@@ -45,15 +45,20 @@ void Source::on_command(const vm::Command& command) {
 // Goes on with the attempt's commands, in order, as far as it can without waiting for the backend.
 void Source::make_progress() {
   while (continuation_ ? backend_is_idle() : !queued_.empty()) {
-    if (continuation_) {
-      (this->*std::exchange(continuation_, nullptr))();
-    } else {
-      const vm::Command command = std::move(queued_.front());
-      queued_.pop_front();
-      carry_out(command);
-    }
+    take_step();
     check_watchdog();
   }
+}
+
+void Source::take_step() try {
+  if (continuation_) return (this->*std::exchange(continuation_, nullptr))();
+  const vm::Command command = std::move(queued_.front());
+  queued_.pop_front();
+  carry_out(command);
+} catch (const std::system_error& error) {
+  if (!tracking() || given_up()) throw;
+  // The guest needs none of the descriptors or threads that the host is short of.
+  fail_attempt(error.what());
 }
 
 // A hung device ends the attempt, unless it is too late for that. The guest runs on without the device.
@@ -132,12 +137,7 @@ void Source::on_begin_precopy(uint64_t attempt, const vm::BeginPrecopy& begin) {
 void Source::start_streams() {
   // These are late answers from an earlier attempt.
   sender_.take_statuses();
-  try {
-    sender_.start_streams();
-  } catch (const std::system_error& error) {
-    // The guest needs none of the descriptors or threads that the host is short of.
-    return fail_attempt(error.what());
-  }
+  sender_.start_streams();
   continuation_ = &Source::tell_precopying;
 }
 

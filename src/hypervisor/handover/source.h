@@ -44,6 +44,7 @@ class Source {
   bool backend_is_idle() const { return !backend_.starting() && !sender_.busy(); }
   void carry_out(const vm::Command& command);
   void make_progress();
+  void take_step();
   void check_devices();
   void check_backend();
   void fail_attempt(std::string trouble);

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <system_error>
 
 namespace baton::qemu {
 namespace {
@@ -69,7 +70,11 @@ void Flusher::request() {
   const std::string& name = exports_.at(disk_);
   const std::string choice = std::string(kChooseExport) + static_cast<char>(name.size()) + name;
   received_.clear();
-  connection_ = folder_.connect(kExportSocket);
+  try {
+    connection_ = folder_.connect(kExportSocket);
+  } catch (const std::system_error&) {
+    // The host is out of descriptors, which counts as a flush that failed.
+  }
   if (connection_ && send_now(connection_, choice + std::string(kFlush.data(), kFlush.size()))) return;
   connection_ = {};
   times_.on_failed(Time::clock::now());

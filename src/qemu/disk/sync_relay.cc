@@ -13,6 +13,7 @@
 
 #include <array>
 #include <atomic>
+#include <condition_variable>
 #include <cstring>
 #include <mutex>
 #include <thread>
@@ -26,14 +27,16 @@ namespace {
 // From Linux 6.6: QEMU's thread and the one that serves it hand a core to each other, and wake no idle one.
 constexpr unsigned long kSetListenersFlags = SECCOMP_IOW(4, uint64_t);
 constexpr uint64_t kWakeOnThisCore = 1;
-// A write that the storage had taken when a sync failed may not have returned yet.
-constexpr Duration kWriteReturnsWithin = 50ms;
+// QEMU's monitor, which a release waits for, may itself be waiting for the sync. The guest may then hear twice.
+constexpr Duration kLongestHold = 1s;
 
 }  // namespace
 
 struct SyncRelay::File {
   Descriptor descriptor;
   FileId id;
+  // QEMU's number for it, at its latest call.
+  int theirs = -1;
   // Of inotify. Without one, it always counts as written.
   int watch = -1;
   // Since the start of the last sync that succeeded.
@@ -41,8 +44,9 @@ struct SyncRelay::File {
   bool is_syncing = false;
   uint64_t syncs_with_writes = 0;
   std::vector<uint64_t> waiting;
-  // The rule applies.
-  bool is_failing = false;
+  // While this is not 0, the rule applies.
+  uint64_t loss = 0;
+  bool is_held = false;
 };
 
 struct SyncRelay::Shared {
@@ -59,9 +63,12 @@ struct SyncRelay::Shared {
   Descriptor listener;
   const Descriptor bell{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   std::atomic<uint64_t> calls = 0;
+  std::shared_ptr<SharedPage> page;
 
   // Guards the rest, and the files. Nobody waits for the storage with it.
   std::mutex mutex;
+  std::condition_variable released;
+  uint64_t losses = 0;
   Descriptor writes;
   std::vector<std::shared_ptr<File>> files;
   std::vector<pid_t> threads;
@@ -87,11 +94,12 @@ void SyncRelay::Shared::on_call(const seccomp_notif& call) {
   Lock lock(mutex);
   const std::shared_ptr<File> file = file_of(call, lock);
   if (!file) return answer(call.id, EIO);
+  file->theirs = static_cast<int>(call.data.args[0]);
   file->waiting.push_back(call.id);
   if (std::exchange(file->is_syncing, true)) return;
   while (!file->waiting.empty()) {
     const std::vector<uint64_t> served = std::exchange(file->waiting, {});
-    if (!file->is_failing && sync(*file, lock)) {
+    if (file->loss == 0 && sync(*file, lock)) {
       file->is_syncing = !file->waiting.empty();
       const bool is_done = !file->is_syncing;
       lock.unlock();
@@ -138,12 +146,17 @@ bool SyncRelay::Shared::sync(File& file, Lock& lock) {
   lock.unlock();
   const int error = ::fdatasync(file.descriptor.get()) == 0 ? 0 : errno;
   if (error != 0) log::warning("sync_failed", {{"detail", std::strerror(error)}});
-  if (error != 0 && !was_written) std::this_thread::sleep_for(kWriteReturnsWithin);
   lock.lock();
   if (error == 0) return true;
+  // The storage may have taken a write whose call has yet to return. inotify hears of each before it leaves this count.
+  const bool may_be_writing = !page->is_kept || page->writes_in_flight(file.theirs) > 0;
   note_writes();
-  file.is_written |= was_written;
-  file.is_failing = file.is_written;
+  file.is_written |= was_written || may_be_writing;
+  if (!file.is_written) return false;
+  file.loss = ++losses;
+  file.is_held = true;
+  ::eventfd_write(bell.get(), 1);
+  released.wait_for(lock, kLongestHold, [&] { return !file.is_held; });
   return false;
 }
 
@@ -174,11 +187,12 @@ SyncRelay::FileId SyncRelay::id_of(const Descriptor& file) {
   return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
 }
 
-SyncRelay::SyncRelay(pid_t qemu, Descriptor calls, size_t files)
+SyncRelay::SyncRelay(pid_t qemu, Descriptor calls, size_t files, std::shared_ptr<SharedPage> page)
     : shared_(std::make_shared<Shared>()), threads_to_start_(calls ? files + 1 : 0) {
   shared_->qemu = Descriptor{static_cast<int>(::syscall(SYS_pidfd_open, qemu, 0))};
   if (!shared_->qemu || !shared_->bell) throw_system_error("cannot follow QEMU's syncs");
   shared_->listener = std::move(calls);
+  shared_->page = std::move(page);
   ::ioctl(shared_->listener.get(), kSetListenersFlags, kWakeOnThisCore);
 }
 
@@ -211,14 +225,29 @@ bool SyncRelay::take_failures(const hypervisor::Poller& poller) {
   return poller.ready(shared_->bell.get()) && ::eventfd_read(shared_->bell.get(), &rings) == 0;
 }
 
-void SyncRelay::on_heard(const FileId& file) {
+uint64_t SyncRelay::unheard_loss(const FileId& file) const {
   const Shared::Lock lock(shared_->mutex);
-  for (const std::shared_ptr<File>& each : shared_->files) each->is_failing &= each->id != file;
+  uint64_t latest = 0;
+  for (const std::shared_ptr<File>& each : shared_->files) latest = std::max(latest, each->id == file ? each->loss : 0);
+  return latest;
+}
+
+void SyncRelay::release(const FileId& file, uint64_t loss) {
+  const Shared::Lock lock(shared_->mutex);
+  for (const std::shared_ptr<File>& each : shared_->files) each->is_held &= each->id != file || each->loss > loss;
+  shared_->released.notify_all();
+}
+
+void SyncRelay::on_heard(const FileId& file, uint64_t loss) {
+  const Shared::Lock lock(shared_->mutex);
+  for (const std::shared_ptr<File>& each : shared_->files) {
+    if (each->id == file && each->loss <= loss) each->loss = 0;
+  }
 }
 
 bool SyncRelay::owes_error() const {
   const Shared::Lock lock(shared_->mutex);
-  return std::ranges::any_of(shared_->files, [](const std::shared_ptr<File>& file) { return file->is_failing; });
+  return std::ranges::any_of(shared_->files, [](const std::shared_ptr<File>& file) { return file->loss != 0; });
 }
 
 uint64_t SyncRelay::syncs_with_writes(const FileId& file) const {

@@ -13,6 +13,7 @@
 
 #include "base/descriptor.h"
 #include "hypervisor/ipc/poller.h"
+#include "qemu/shim/shared_page.h"
 
 namespace baton::qemu {
 
@@ -26,7 +27,7 @@ class SyncRelay {
   static FileId id_of(const Descriptor& file);
 
   // `calls` is from Process::take_sync_calls(). One file's sync waits for no other's if there are so many at most.
-  SyncRelay(pid_t qemu, Descriptor calls, size_t files);
+  SyncRelay(pid_t qemu, Descriptor calls, size_t files, std::shared_ptr<SharedPage> page);
   SyncRelay(const SyncRelay&) = delete;
   SyncRelay& operator=(const SyncRelay&) = delete;
   ~SyncRelay();
@@ -39,8 +40,12 @@ class SyncRelay {
 
   // Whether a call has failed since this was last asked.
   bool take_failures(const hypervisor::Poller& poller);
-  // One of the guest's own flushes of that file has failed since, so later syncs are carried out again.
-  void on_heard(const FileId& file);
+  // A number for the loss of that file's writes that the guest has yet to hear of, which no other loss has. 0 if none.
+  uint64_t unheard_loss(const FileId& file) const;
+  // The sync that found that loss is answered only after this, or after a wait.
+  void release(const FileId& file, uint64_t loss);
+  // A request of the guest's has failed after that loss, so later syncs are carried out again.
+  void on_heard(const FileId& file, uint64_t loss);
 
   // The guest has yet to make a sync that will fail. That cannot move with it, so it must stay meanwhile.
   bool owes_error() const;

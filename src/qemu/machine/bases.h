@@ -1,5 +1,5 @@
-// What a guest's bases held when its overlays were run over them. Over anything else it would read wrong data, and qcow2
-// records nothing that could tell.
+// What a guest's bases held when its overlays were run over them. Over anything else it would read wrong data, and
+// qcow2 records nothing that could tell.
 //
 // So each overlay has a record OVERLAY.bases beside it, with which every boot and every destination compares. That no
 // longer applies once the overlay has been made anew and is empty, or has been rebased onto another name.

@@ -1,7 +1,7 @@
 // Tells whether a file still holds what it once did, though it may have been copied since.
 //
-// A file whose stamp is the same has not changed. Any other is read in full, once: its digest is then kept in the folder
-// of images for every host, as a link .files/digest-STAMP.
+// A file whose stamp is the same has not changed. Any other is read in full, once: its digest is then kept in the
+// folder of images for every host, as a link .files/digest-STAMP.
 #pragma once
 
 #include <atomic>

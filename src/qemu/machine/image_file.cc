@@ -12,7 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr unsigned kWanted = STATX_TYPE | STATX_INO | STATX_BTIME | STATX_NLINK | STATX_SIZE | STATX_MTIME | STATX_CTIME;
+constexpr unsigned kWanted =
+    STATX_TYPE | STATX_INO | STATX_BTIME | STATX_NLINK | STATX_SIZE | STATX_MTIME | STATX_CTIME;
 
 int64_t to_ns(const statx_timestamp& time) {
   return time.tv_sec * std::nano::den + time.tv_nsec;

@@ -173,7 +173,8 @@ void ImageUsers::add_to_index(const ImageFile& image) const {
   ::unlink(link.c_str());
   if (make_folder(link.parent_path()) && ::symlink(target.c_str(), link.c_str()) == 0) return;
   // Storage that is full must not keep a guest from the disk that it already has.
-  if (errno != EEXIST && !means_full(errno) && !means_read_only(errno)) throw_system_error("cannot create " + link.string());
+  if (errno != EEXIST && !means_full(errno) && !means_read_only(errno))
+    throw_system_error("cannot create " + link.string());
 }
 
 void ImageUsers::record(std::span<const ImageFile> images) const {

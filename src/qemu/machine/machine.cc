@@ -12,6 +12,7 @@
 #include "hypervisor/ipc/shared_layout.h"
 #include "hypervisor/shape.h"
 #include "qemu/machine/command_line.h"
+#include "qemu/process/spare_threads.h"
 
 namespace baton::qemu {
 namespace {
@@ -103,7 +104,7 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, uint
       vfio_(arguments.vm, spec_.qemu(), vfio_host(arguments)),
       process_(command_line(device_port, incoming)),
       monitor_(process_.take_monitor(), std::bind_front(&Machine::on_event, this)),
-      syncs_(process_.pid(), process_.take_sync_calls(), disks_.written().size()),
+      syncs_(process_.pid(), process_.take_sync_calls(), disks_.written().size(), shim_.page()),
       flusher_(run_folder(arguments), disks_.written(), syncs_) {
   const auto on_vcpus = [this, incoming](const nlohmann::json& vcpus) {
     std::set<pid_t> threads;
@@ -203,7 +204,7 @@ void Machine::on_wake(const hypervisor::Poller& poller) {
   syncs_.start();
   if (syncs_.take_failures(poller)) heard_errors_.on_failure();
   if (poller.ready(monitor_.fd())) read_monitor();
-  heard_errors_.on_wake();
+  heard_errors_.on_wake(running());
   if (clock_ && poller.ready(clock_->fd())) clock_->on_readable(std::chrono::system_clock::now());
   flusher_.on_wake(poller);
   throttle_.on_wake(running());
@@ -249,11 +250,18 @@ void Machine::start(const std::string& from) {
     if (from == "migration") nic.announce();
   }
   if (from == "migration") set_links(/*up=*/true);
+  // It is the only copy from here on.
+  if (from == "migration") shim_.page()->has_run = true;
   run(from);
   huge_pages_.start();
   if (nics_.empty()) return;
   if (arguments_.features.contains(kKvm)) return have_guest_announce();
   guest_announces_at_ = Time::clock::now() + kEmulatorWarmsUpIn;
+}
+
+void Machine::announce_again() {
+  for (Nic& nic : nics_) nic.announce_again();
+  if (!nics_.empty()) have_guest_announce();
 }
 
 // The guest sees none of this, since the state of its NICs arrives after the first call.
@@ -300,6 +308,7 @@ void Machine::keep_running() {
   const auto on_return = [this](const nlohmann::json&) {
     continuing_ = false;
     if (!std::exchange(has_run_, true)) images_.on_first_run();
+    if (std::exchange(owes_announcement_, false)) announce_again();
     continue_at_ = std::max(continue_at_, Time::clock::now() + kAskAgainAfter);
     refusing_since_ = kNever;
   };
@@ -336,6 +345,13 @@ void Machine::stop() {
 void Machine::press_power_button() {
   monitor_.post({.name = "system_powerdown"});
   press_power_button_at_ = Time::clock::now() + kPressAgainAfter;
+}
+
+void Machine::require_threads_to_migrate() {
+  // The migration's own, its return path's, one that connects, and two for flushes.
+  constexpr size_t kBesideChannels = 5;
+  // Each channel is connected by another.
+  require_spare_threads(kBesideChannels + 2 * size_t{kChannels});
 }
 
 void Machine::prepare_migration(bool names_pages) {
@@ -420,6 +436,7 @@ void Machine::on_event(const std::string& name, const nlohmann::json& data) {
   }
   if (name != "RESUME" && name != "STOP") return;
   running_ = name == "RESUME";
+  if (running_) shim_.page()->has_run = true;
   if (running_ && clock_) clock_->on_running(std::chrono::system_clock::now());
   if (running_) return history_.on_running();
   console_.flush();

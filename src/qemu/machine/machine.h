@@ -75,6 +75,8 @@ class Machine {
   // From now on, a lasting refusal to run the guest for the first time throws NeverRan.
   void stop_insisting() { insists_ = false; }
   void stop();
+  // Another host may tell the network that it has the guest. So this one does if the guest runs here again.
+  void on_may_run_elsewhere() { owes_announcement_ = true; }
   bool has_run() const { return has_run_; }
   bool has_corrupt_disk() const { return has_corrupt_disk_; }
   bool should_run() const { return should_run_; }
@@ -85,6 +87,8 @@ class Machine {
   bool hangs() const { return Time::clock::now() >= hangs_at(); }
   void keep_pressing_power_button(bool on) { press_power_button_at_ = on ? Time::clock::now() : kNever; }
 
+  // Throws std::system_error if QEMU would lack threads for a migration.
+  static void require_threads_to_migrate();
   // `command` is migrate or migrate-incoming, and QEMU gets a copy of the socket for it.
   void migrate(const std::string& command, const Descriptor& socket);
   // Begins a migration in which QEMU only names the pages of the guest's memory, on the sockets that shim() offers.
@@ -131,6 +135,7 @@ class Machine {
   void read_monitor();
   void set_links(bool up);
   void press_power_button();
+  void announce_again();
   void have_guest_announce();
 
   const hypervisor::VmArguments& arguments_;
@@ -172,6 +177,7 @@ class Machine {
   Time refusing_since_ = kNever;
   Time press_power_button_at_ = kNever;
   Time guest_announces_at_ = kNever;
+  bool owes_announcement_ = false;
   bool powered_off_ = false;
   bool has_corrupt_disk_ = false;
   bool owes_cleanup_ = false;

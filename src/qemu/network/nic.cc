@@ -192,8 +192,16 @@ void Nic::announce() const {
       if (::read(queue.get(), stale.data(), stale.size()) <= 0) break;
     }
   }
+  send_announcements();
+}
 
-  // A switch learns an address for each VLAN apart.
+void Nic::announce_again() {
+  prepare_to_announce();
+  send_announcements();
+}
+
+// A switch learns an address for each VLAN apart.
+void Nic::send_announcements() const {
   if (settings_.vlan() != 0 || settings_.trunk().empty()) send(announcement_of(guest_));
   for (const uint32_t vlan : settings_.trunk()) {
     std::string frame = announcement_of(guest_);

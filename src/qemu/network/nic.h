@@ -43,6 +43,8 @@ class Nic {
   void prepare_to_announce();
   // Just before the guest runs.
   void announce() const;
+  // Once the guest runs here again, after another host may have announced it. This too waits for that lock.
+  void announce_again();
 
   // On a source. Without CAP_NET_RAW nothing is recorded. Opening and closing take milliseconds, so the guest should
   // run.
@@ -58,6 +60,7 @@ class Nic {
  private:
   void control(unsigned long call, ifreq& request) const;
   void follow_mtu();
+  void send_announcements() const;
   void take_frames();
   void send_frames_again();
   void send(std::string frame) const;

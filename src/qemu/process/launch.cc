@@ -99,8 +99,8 @@ CommandLine bare_qemu(bool kvm) {
   CommandLine command{{kProgram, "-nodefaults", "-no-user-config", "-S"}};
   command.add("-display", "none");
   command.add("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny");
-  // With a thread for each, an emulated vCPU may reach the wrong device, or crash QEMU, while another changes the memory
-  // map (journal/bugs/emulated-vcpu-reaches-the-wrong-device.md).
+  // With a thread for each, an emulated vCPU may reach the wrong device, or crash QEMU, while another changes the
+  // memory map (journal/bugs/emulated-vcpu-reaches-the-wrong-device.md).
   command.add("-accel", kvm ? "kvm" : "tcg,thread=single,tb-size=64");
   return command;
 }

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "qemu/shim/interposing.h"
+#include "qemu/shim/shared_page.h"
 
 namespace baton::qemu {
 namespace {
@@ -27,25 +28,32 @@ std::optional<FileId> id_of(int fd) {
 // Set before QEMU has a second thread.
 int flash = -1;
 std::atomic<bool> has_left_out_a_write = false;
+// What the guest has in its flash, so the file no longer tells whether a write changes that.
+std::atomic<bool> differs_from_file = false;
 
 __attribute__((constructor)) void find_flash() {
   if (const char* descriptor = std::getenv(kFlashVariable))
     flash = static_cast<int>(std::strtol(descriptor, nullptr, 10));
 }
 
+}  // namespace
+
 bool is_flash(int fd) {
   const std::optional<FileId> id = flash < 0 ? std::nullopt : id_of(flash);
   return id && id == id_of(fd);
 }
 
-}  // namespace
-
 bool leaves_flash_as_it_is(int fd, const void* bytes, size_t size, off64_t offset) {
-  if (!is_flash(fd)) return false;
   std::array<char, 4096> present{};
-  return has_left_out_a_write = size <= present.size() &&
-                                ::pread64(fd, present.data(), size, offset) == static_cast<ssize_t>(size) &&
-                                std::memcmp(present.data(), bytes, size) == 0;
+  const bool is_same = size <= present.size() &&
+                       ::pread64(fd, present.data(), size, offset) == static_cast<ssize_t>(size) &&
+                       std::memcmp(present.data(), bytes, size) == 0;
+  if (!is_same || differs_from_file) ++shared_page().changes_to_flash;
+  return has_left_out_a_write = is_same;
+}
+
+void on_failed_write_of_flash() {
+  differs_from_file = true;
 }
 
 }  // namespace baton::qemu

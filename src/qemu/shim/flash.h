@@ -11,7 +11,9 @@ namespace baton::qemu {
 // A descriptor of that file.
 inline constexpr const char* kFlashVariable = "BATON_SHIM_FLASH";
 
-// If so, the write must be left out, as the sync that follows it will be.
+bool is_flash(int fd);
+// If so, the write must be left out, as the sync that follows it will be. Any other is counted as a change.
 bool leaves_flash_as_it_is(int fd, const void* bytes, size_t size, off64_t offset);
+void on_failed_write_of_flash();
 
 }  // namespace baton::qemu

@@ -5,7 +5,7 @@
 // them, for the main channel and for every other. All that QEMU writes to any channel goes there in frames, in one
 // order. From the second the migration's thread takes a permit after each pass, which is how it is parked.
 //
-// It also makes a used-up quota pause the guest, as a full disk does.
+// It also makes a used-up quota pause the guest, as a full disk does, and counts the writes that are in flight.
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
@@ -24,6 +24,7 @@
 #include "qemu/shim/flash.h"
 #include "qemu/shim/frames.h"
 #include "qemu/shim/interposing.h"
+#include "qemu/shim/shared_page.h"
 
 namespace baton::qemu {
 namespace {
@@ -207,8 +208,11 @@ bool write_main(int socket, std::span<const iovec> parts) {
 }
 
 // QEMU holds a write back and tries it again only for ENOSPC. Syncs keep their errors, since none may be tried again.
-template <typename Result>
-Result with_quota_as_full_disk(Result result) {
+template <typename... Arguments>
+auto write_with(auto function, int fd, Arguments... arguments) {
+  ++shared_page().writes_in_flight(fd);
+  const auto result = function(fd, arguments...);
+  --shared_page().writes_in_flight(fd);
   if (result < 0 && errno == EDQUOT) errno = ENOSPC;
   return result;
 }
@@ -246,7 +250,7 @@ EXPORTED ssize_t sendmsg(int socket, const msghdr* message, int flags) {
 
 EXPORTED int fallocate64(int fd, int mode, off64_t offset, off64_t length) {
   const auto next = hidden<::fallocate64>("fallocate64");
-  const auto carry_out = [&] { return with_quota_as_full_disk(next(fd, mode, offset, length)); };
+  const auto carry_out = [&] { return write_with(next, fd, mode, offset, length); };
   if (!is_migrating() || id_of(fd) != guest_memory) return carry_out();
   return discards.add({static_cast<uint64_t>(offset), static_cast<uint64_t>(length)}, carry_out);
 }
@@ -256,15 +260,19 @@ EXPORTED int fallocate(int fd, int mode, off_t offset, off_t length) {
 }
 
 EXPORTED ssize_t pwrite64(int fd, const void* bytes, size_t size, off64_t offset) {
+  const auto next = hidden<::pwrite64>("pwrite64");
+  if (!is_flash(fd)) return write_with(next, fd, bytes, size, offset);
   if (leaves_flash_as_it_is(fd, bytes, size, offset)) return static_cast<ssize_t>(size);
-  return with_quota_as_full_disk(hidden<::pwrite64>("pwrite64")(fd, bytes, size, offset));
+  const ssize_t written = write_with(next, fd, bytes, size, offset);
+  if (written != static_cast<ssize_t>(size)) on_failed_write_of_flash();
+  return written;
 }
 
 EXPORTED ssize_t pwritev64(int fd, const iovec* parts, int count, off64_t offset) {
-  return with_quota_as_full_disk(hidden<::pwritev64>("pwritev64")(fd, parts, count, offset));
+  return write_with(hidden<::pwritev64>("pwritev64"), fd, parts, count, offset);
 }
 
 EXPORTED ssize_t pwritev64v2(int fd, const iovec* parts, int count, off64_t offset, int flags) {
-  return with_quota_as_full_disk(hidden<::pwritev64v2>("pwritev64v2")(fd, parts, count, offset, flags));
+  return write_with(hidden<::pwritev64v2>("pwritev64v2"), fd, parts, count, offset, flags);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -1,6 +1,7 @@
 // The library is part of this program, so the two are always of one version, however an upgrade replaces files.
 #include "qemu/shim/shim_link.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -21,8 +22,24 @@ extern "C" const char baton_shim[];
 extern "C" const int64_t baton_shim_size;
 
 namespace baton::qemu {
+namespace {
 
-ShimLink::ShimLink() : library_(::memfd_create("baton-shim", MFD_CLOEXEC)) {
+// If QEMU could shrink the file, this process would crash as it read the page.
+std::shared_ptr<SharedPage> map_page(const Descriptor& file) {
+  const bool is_made = file && ::ftruncate(file.get(), sizeof(SharedPage)) == 0 &&
+                       ::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) == 0;
+  void* const mapping =
+      is_made ? ::mmap(nullptr, sizeof(SharedPage), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0) : MAP_FAILED;
+  if (mapping == MAP_FAILED) throw_system_error("cannot make a page to share with QEMU");
+  return {static_cast<SharedPage*>(mapping), [](SharedPage* page) { ::munmap(page, sizeof(SharedPage)); }};
+}
+
+}  // namespace
+
+ShimLink::ShimLink()
+    : library_(::memfd_create("baton-shim", MFD_CLOEXEC)),
+      page_file_(::memfd_create("baton-shim-page", MFD_CLOEXEC | MFD_ALLOW_SEALING)),
+      page_(map_page(page_file_)) {
   if (!library_ || ::write(library_.get(), baton_shim, baton_shim_size) != baton_shim_size) {
     throw_system_error("cannot make a file for QEMU's library");
   }
@@ -36,6 +53,7 @@ void ShimLink::add_to(CommandLine& command, int guest_memory, const std::string&
       fmt::format("/proc/self/fd/{} {}", command.pass(library_.get()), others ? others : "");
   command.environment[kShimVariable] = fmt::format("{} {} {}", command.pass(far_end_.get()), guest_memory, block);
   command.environment[kReclaimVariable] = command.pass(reclaim_.second.get());
+  command.environment[kSharedPageVariable] = command.pass(page_file_.get());
 }
 
 bool ShimLink::is_loaded() const {

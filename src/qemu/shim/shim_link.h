@@ -1,8 +1,11 @@
 // baton-qemu's side of the shim (shim.cc): it has QEMU load that library, and offers it the sockets of a migration.
 #pragma once
 
+#include <memory>
+
 #include "base/descriptor.h"
 #include "qemu/process/launch.h"
+#include "qemu/shim/shared_page.h"
 
 namespace baton::qemu {
 
@@ -25,6 +28,8 @@ class ShimLink {
   Sockets offer();
   // Closes the far ends of those, unless QEMU has taken them.
   void withdraw();
+  // Other threads may keep it.
+  const std::shared_ptr<SharedPage>& page() const { return page_; }
   // For a ZeroReclaimer.
   int reclaim_socket() const { return reclaim_.first.get(); }
 
@@ -33,6 +38,8 @@ class ShimLink {
   Descriptor socket_;
   Descriptor far_end_;
   std::pair<Descriptor, Descriptor> reclaim_;
+  Descriptor page_file_;
+  std::shared_ptr<SharedPage> page_;
 };
 
 }  // namespace baton::qemu
