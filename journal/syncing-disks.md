@@ -90,7 +90,7 @@ This disk syncs fast, and emulation takes most of each write's time. Under KVM t
 
 ## What remains
 
-- A write that the storage has taken, and whose call has not returned 50 ms after a flush ahead of a raw disk fails, is missed if it is the only unsynced one and the cache is off.
+- A write that was still in flight as a flush failed used to be missed. That is [fixed](bugs/write-in-flight-hides-its-own-loss.md).
 - As under plain QEMU, a guest with its cache off hears of a lost write from a later write.
 - A file that cannot bypass the page cache fails every sync after its first failure, until the guest is stopped and started. That is QEMU's rule.
 
