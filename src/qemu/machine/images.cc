@@ -73,9 +73,9 @@ bool allows_direct_io(const ImageFile& disk) {
   return static_cast<bool>(Descriptor{::open(disk.lasting_path().c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC)});
 }
 
-Bases::Files open_all(const fs::path& folder, std::span<const NamedImage> names, bool copies_boot_files) {
+Bases::Files open_all(const fs::path& folder, const v1::QemuSettings& settings, bool copies_boot_files) {
   auto files = std::make_shared<std::vector<ImageFile>>();
-  for (const NamedImage& image : names) {
+  for (const NamedImage& image : images_of(settings)) {
     ImageFile& file = files->emplace_back(ImageFile::open(folder, image.name, image.use));
     if (!file.is_disk() && copies_boot_files) file.boot_file.emplace(file.open_to_read(), file.name);
   }
@@ -104,10 +104,10 @@ nlohmann::json block_device(std::span<const ImageFile> images) {
 Images::Images(fs::path folder, const VmName& vm, const v1::QemuSettings& settings, bool incoming)
     : folder_(std::move(folder)),
       incoming_(incoming),
-      names_(images_of(settings)),
+      settings_(settings),
       users_(fs::weakly_canonical(folder_), vm),
       digests_(std::make_shared<ImageDigests>(fs::weakly_canonical(folder_))),
-      files_(open_all(fs::weakly_canonical(folder_), names_, /*copies_boot_files=*/true)),
+      files_(open_all(fs::weakly_canonical(folder_), settings_, /*copies_boot_files=*/true)),
       bases_(check(files_, incoming)) {
   if (incoming) std::ranges::transform(*files_, std::back_inserter(arrivals_), &ImageFile::identity);
 }
@@ -126,7 +126,7 @@ std::shared_ptr<Bases> Images::check(const Bases::Files& files, bool incoming) c
 }
 
 void Images::check_next_boot() const {
-  check(open_all(fs::weakly_canonical(folder_), names_, /*copies_boot_files=*/false), /*incoming=*/false);
+  check(open_all(fs::weakly_canonical(folder_), settings_, /*copies_boot_files=*/false), /*incoming=*/false);
 }
 
 void Images::take() {

@@ -47,7 +47,7 @@ class Images {
 
   const std::filesystem::path folder_;
   const bool incoming_;
-  const std::vector<NamedImage> names_;
+  const v1::QemuSettings settings_;
   const ImageUsers users_;
   const std::shared_ptr<ImageDigests> digests_;
   const std::shared_ptr<const std::vector<ImageFile>> files_;
