@@ -58,7 +58,8 @@ void start(Context& context, StartArguments arguments) {
   }
   if (context.spans_cells() && start_across_cells(context, request, arguments.no_wait)) return;
   if (!request.dry_run()) request = context.dated(request);
-  const v1::Drain drain = context.client().call(&Stub::StartDrain, request);
+  const v1::Drain drain = arguments.no_wait ? context.client().call(&Stub::StartDrain, request)
+                                            : context.client().call_until_stored(&Stub::StartDrain, request);
   if (request.dry_run()) {
     context.exit = exit_for(drain);
     return context.print({outcome(drain), to_json(drain)});

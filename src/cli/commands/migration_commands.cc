@@ -145,10 +145,14 @@ struct CancelArguments {
 };
 
 void cancel(Context& context, const CancelArguments& arguments) {
-  const v1::Migration migration =
-      context.client().call(&Stub::CancelMigration, context.dated(context.change(arguments.name)));
+  const v1::ChangeRequest request = context.dated(context.change(arguments.name));
+  const v1::Migration migration = arguments.no_wait
+                                      ? context.client().call(&Stub::CancelMigration, request)
+                                      : context.client().call_until_stored(&Stub::CancelMigration, request);
   const std::string& name = migration.name();
-  if (arguments.no_wait) return context.print({fmt::format("Cancelling migration {}.\n", name), to_json(migration)});
+  const bool has_moved = migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::RELOCATED;
+  if (arguments.no_wait && !has_moved)
+    return context.print({fmt::format("Cancelling migration {}.\n", name), to_json(migration)});
   // Once the source has given the VM up it is too late, and the migration completes.
   follow_expecting(context, name, {v1::Migration::FAILED});
 }

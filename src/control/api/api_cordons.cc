@@ -1,5 +1,6 @@
 // The API's calls that cordon hosts and lift cordons. A call lifts the cordons of one owner, and says which remain.
 #include "control/drain/cordons.h"
+#include "control/orders/pending.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/selectors.h"
@@ -182,13 +183,18 @@ void lift_cordons(Parts& parts, const std::string& call, const Lift& lift, Reply
     *selected = *std::move(hosts);
     return plan_lift(parts, lift, *selected);
   };
-  parts.calls.change({lift.caller, call, lift.request}, std::move(reply), plan,
-                     [&fleet = parts.context.fleet, lift, selected](const auto& lifted) {
-                       if (selected->empty()) *selected = hosts_of_repeated_call(lift, fleet);
-                       v1::UncordonHostsResponse response = cordons_left_on(*selected, fleet);
-                       *response.mutable_lifted() = lifted;
-                       return response;
-                     });
+  const auto awaited = [&fleet = parts.context.fleet](const cluster::Receipt& receipt) {
+    return awaited_of_drains({receipt.names().begin(), receipt.names().end()}, fleet);
+  };
+  parts.calls.change(
+      {lift.caller, call, lift.request}, std::move(reply), plan,
+      [&fleet = parts.context.fleet, lift, selected](const auto& lifted) {
+        if (selected->empty()) *selected = hosts_of_repeated_call(lift, fleet);
+        v1::UncordonHostsResponse response = cordons_left_on(*selected, fleet);
+        *response.mutable_lifted() = lifted;
+        return response;
+      },
+      awaited);
 }
 
 absl::StatusOr<Calls::Write> plan_cordon(Context& context, const Caller& caller,
@@ -218,7 +224,8 @@ void Api::cordon_hosts(const Caller& caller, v1::CordonHostsRequest request, Rep
       [this, caller, reason = request.reason()](const auto& names) {
         const Cordon* cordon = parts_.context.fleet.cordon(names[0]);
         return cordon ? cordon->stored() : new_cordon(names[0], caller, reason, parts_.context);
-      });
+      },
+      [this](const auto& receipt) { return awaited_of_cordon(receipt.names(0), parts_.context.fleet); });
 }
 
 void Api::uncordon_hosts(const Caller& caller, v1::UncordonHostsRequest request,

@@ -4,6 +4,7 @@
 #include "control/drain/cordons.h"
 #include "control/drain/start.h"
 #include "control/migrations/vm_policy.h"
+#include "control/orders/pending.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/paging.h"
@@ -174,9 +175,13 @@ absl::StatusOr<Calls::Write> plan_update(const Context& context, const v1::Updat
 
 void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& request, v1::Drain::State state,
                Reply<v1::Drain> reply) {
+  const auto awaited = [&parts](const auto& receipt) {
+    return awaited_of_drains({receipt.names(0)}, parts.context.fleet);
+  };
   parts.calls.change(
       std::move(call), std::move(reply), [&parts, request, state] { return plan_state(parts, request, state); },
-      [&parts](const auto& names) { return drain_of_receipt(parts, names[0]); });
+      [&parts](const auto& names) { return drain_of_receipt(parts, names[0]); },
+      state == v1::Drain::CANCELLED ? Calls::Awaited(awaited) : nullptr);
 }
 
 }  // namespace
@@ -208,7 +213,9 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
   parts_.calls.change(
       {caller, "StartDrain", request}, std::move(reply),
       [this, caller, request] { return plan_start(parts_, caller, request); },
-      [this](const auto& names) { return drain_of_receipt(parts_, names[0]); });
+      [this](const auto& names) { return drain_of_receipt(parts_, names[0]); },
+      // Its cordon has its name.
+      [this](const auto& receipt) { return awaited_of_cordon(receipt.names(0), parts_.context.fleet); });
 }
 
 void Api::get_drain(v1::GetRequest request, Reply<v1::Drain> reply) {

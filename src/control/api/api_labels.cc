@@ -5,6 +5,7 @@
 
 #include "control/drain/cordons.h"
 #include "control/hosts/labels.h"
+#include "control/orders/pending.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/selectors.h"
@@ -133,7 +134,10 @@ void Api::set_host_labels(const Caller& caller, v1::SetHostLabelsRequest request
   };
   parts_.calls.change(
       {caller, "SetHostLabels", request}, std::move(reply),
-      [this, request] { return plan_labels(parts_.context, request); }, answer);
+      [this, request] { return plan_labels(parts_.context, request); }, answer,
+      [this](const cluster::Receipt& receipt) {
+        return awaited_of_labels({receipt.names().begin(), receipt.names().end()}, parts_.context.fleet);
+      });
 }
 
 }  // namespace baton::control

@@ -1,6 +1,7 @@
 // The API's calls on migrations. They record what is wanted, and the planner acts on it.
 #include "control/api/selection.h"
 #include "control/migrations/vm_policy.h"
+#include "control/orders/pending.h"
 #include "control/parts.h"
 #include "control/requests/checks.h"
 #include "control/requests/etags.h"
@@ -199,7 +200,8 @@ void Api::cancel_migration(const Caller& caller, v1::ChangeRequest request, Repl
   parts_.calls.change(
       {caller, "CancelMigration", request}, std::move(reply),
       [this, request, cancel] { return plan_amend(parts_.context, request.name(), request.etag(), cancel); },
-      [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
+      [this](const auto& names) { return migration_of_receipt(parts_, names[0]); },
+      [this](const auto& receipt) { return awaited_of_migration(receipt.names(0), parts_.context.fleet); });
 }
 
 void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest request, Reply<v1::Migration> reply) {
@@ -235,7 +237,8 @@ void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest requ
         if (write.ok()) write->detail = describe(request.overrides());
         return write;
       },
-      [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
+      [this](const auto& names) { return migration_of_receipt(parts_, names[0]); },
+      [this](const auto& receipt) { return awaited_of_migration(receipt.names(0), parts_.context.fleet); });
 }
 
 void Api::watch_migrations(WatchId id, v1::MigrationFilter filter, Reply<v1::Migration> each) {

@@ -3,6 +3,7 @@
 #include "control/api/steering.h"
 #include "control/drain/cordons.h"
 #include "control/migrations/vm_policy.h"
+#include "control/orders/pending.h"
 #include "control/parts.h"
 #include "control/requests/checks.h"
 #include "control/requests/etags.h"
@@ -183,9 +184,13 @@ absl::StatusOr<Calls::Write> plan_state(const Context& context, const v1::Change
 
 void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& request, v1::Rollout::State state,
                Reply<v1::Rollout> reply) {
+  const auto awaited = [&parts](const auto& receipt) {
+    return awaited_of_rollout(receipt.names(0), parts.context.fleet);
+  };
   parts.calls.change(
       std::move(call), std::move(reply), [&parts, request, state] { return plan_state(parts.context, request, state); },
-      [&parts](const auto& names) { return rollout_of_receipt(parts, names[0]); });
+      [&parts](const auto& names) { return rollout_of_receipt(parts, names[0]); },
+      state == v1::Rollout::CANCELLED ? Calls::Awaited(awaited) : nullptr);
 }
 
 LimitChanges change_limits(v1::RolloutLimits& limits, const v1::UpdateRolloutRequest& request) {
@@ -601,10 +606,16 @@ void Api::report_rollout_host(const Caller& caller, v1::ReportRolloutHostRequest
   checks.that(!request.force() || request.lease().empty(), "give a lease or force, not both");
   checks.also(validate_reason(request.reason()));
   if (!checks.status().ok()) return reply(checks.status());
+  // A host's failure cancels its drain, which its step goes on naming.
+  const auto awaited = [&fleet = parts_.context.fleet, request](const cluster::Receipt& /*receipt*/) {
+    const Rollout* rollout = fleet.rollout(request.rollout());
+    return rollout ? awaited_of_drains({rollout->step(request.host()).record.drain()}, fleet) : "";
+  };
   parts_.calls.change(
       {caller, "ReportRolloutHost", request}, std::move(reply),
       [this, request] { return plan_report(parts_, request); },
-      [this, request](const auto& /*names*/) { return host_view(parts_, request.rollout(), request.host()); });
+      [this, request](const auto& /*names*/) { return host_view(parts_, request.rollout(), request.host()); },
+      request.state() == RolloutHost::FAILED ? Calls::Awaited(awaited) : nullptr);
 }
 
 }  // namespace baton::control

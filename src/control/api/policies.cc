@@ -4,6 +4,7 @@
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/schedule.h"
 #include "control/migrations/vm_policy.h"
+#include "control/orders/pending.h"
 #include "control/requests/checks.h"
 #include "control/requests/etags.h"
 #include "control/state/keys.h"
@@ -33,11 +34,10 @@ v1::VmPolicy changed(v1::VmPolicy policy, const v1::SetVmPolicyRequest& request)
   return policy;
 }
 
-// Its hosts then hear of a withdrawal as soon as the caller does, even if there is no planner.
-void amend_last_resort(cluster::VmRecord& record, store::Transaction& transaction, const Fleet& fleet) {
+// Its hosts then hear of a withdrawal or a stricter budget even if there is no planner.
+void amend_migration(cluster::VmRecord& record, store::Transaction& transaction, const Fleet& fleet) {
   const Migration* migration = fleet.migration(record.migration());
-  if (!migration || migration->stored().method() == v1::METHOD_LIVE) return;
-  if (migration->stored().state() != v1::Migration::RUNNING) return;
+  if (!migration || migration->stored().state() != v1::Migration::RUNNING) return;
   cluster::MigrationRecord amended = migration->record;
   apply_policy(amended, record.policy());
   brief_attempt(amended, record);
@@ -77,7 +77,7 @@ absl::StatusOr<Calls::Write> plan_policy(const Parts& parts, const v1::SetVmPoli
       keep_apart(write.transaction, policy, *host, fleet);
     }
   }
-  amend_last_resort(record, write.transaction, fleet);
+  amend_migration(record, write.transaction, fleet);
   swap_in(write.transaction, vm->record, vm->revision, record);
   return unless_overtaken(std::move(write), subjects, seen, fleet);
 }
@@ -148,7 +148,11 @@ void Api::set_vm_policy(const Caller& caller, v1::SetVmPolicyRequest request, Re
   if (!checks.status().ok()) return reply(checks.status());
   parts_.calls.change(
       {caller, "SetVmPolicy", request}, std::move(reply), [this, request] { return plan_policy(parts_, request); },
-      [this](const auto&, const cluster::Receipt& receipt) { return parts_.views.of_vm_in(receipt); });
+      [this](const auto&, const cluster::Receipt& receipt) { return parts_.views.of_vm_in(receipt); },
+      [&fleet = parts_.context.fleet](const cluster::Receipt& receipt) {
+        const Vm* vm = vm_of(receipt, 0, fleet);
+        return vm ? awaited_of_policy(*vm, fleet) : "";
+      });
 }
 
 }  // namespace baton::control

@@ -55,6 +55,10 @@ bool was_turned_away(v1::Reason reason) {
   return reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_START_FAILED;
 }
 
+bool is_stricter(const v1::Settings& after, const v1::Settings& before) {
+  return loosens(before, after) || migration::guest_allowance(after) < migration::guest_allowance(before);
+}
+
 class Steering {
  public:
   Steering(Course& course, Context& context, const Reports& reports, const Placement& placement)
@@ -909,8 +913,11 @@ cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1:
 void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord& vm) {
   if (migration.cancel() && migration.ends_epoch() != 0) migration::call_off_shutdown(vm);
   if (!vm.has_attempt()) return;
-  vm.mutable_attempt()->set_cancel(migration.cancel());
-  *vm.mutable_attempt()->mutable_settings() = migration.migration().settings();
+  cluster::Attempt& attempt = *vm.mutable_attempt();
+  attempt.set_cancel(migration.cancel());
+  if (attempt.state() == cluster::Attempt::ARMED && is_stricter(migration.migration().settings(), attempt.settings()))
+    attempt.set_tightenings(attempt.tightenings() + 1);
+  *attempt.mutable_settings() = migration.migration().settings();
 }
 
 bool may_try_again(const cluster::MigrationRecord& migration, const cluster::Ending& ending) {

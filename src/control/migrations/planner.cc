@@ -358,6 +358,11 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
     book_to_place(transaction, *course.placed, placement_.has_room_for_two_vms(*course.placed), context_);
     keep_apart(transaction, vm.record.policy(), *course.placed, context_.fleet);
   }
+  if (course.placed && course.vm.has_attempt()) {
+    // A label that has put them in two pools may have been confirmed already.
+    for (const Host* host : {vm.owner, course.placed})
+      transaction.conditions.push_back({.key = keys::kHost + host->name, .revision = host->revision});
+  }
   for (const auto& host : course.fenced) transaction.conditions.push_back({keys::kRun + host, keys::kFenced});
   if (course.erase_vm) {
     erase_vm(transaction, vm.record, vm.revision);

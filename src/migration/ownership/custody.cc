@@ -20,7 +20,8 @@ constexpr Duration kTimeToReassign = 2s;
 constexpr Duration kTurnWaitsForStorage = 5s;
 
 bool same_request(const cluster::Change& one, const cluster::Change& other) {
-  return one.kind() == other.kind() && one.attempt() == other.attempt() && one.epoch() == other.epoch();
+  return one.kind() == other.kind() && one.attempt() == other.attempt() && one.epoch() == other.epoch() &&
+         one.tightenings() == other.tightenings();
 }
 
 }  // namespace
@@ -348,6 +349,7 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
     change.set_started_from(standing_.from());
   }
   if (kind == Change::STARTED && record().running_run() == 0) change.set_journal_branch(claim_.journal_branch());
+  if (kind == Change::HEARD) change.set_tightenings(record().attempt().tightenings());
   if (kind == Change::CLAIM) journal_.on_claim(change);
   if (kind == Change::CLAIM && destination_) {
     change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));

@@ -235,6 +235,9 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
   // The last attempt's source may still wait for a process that hangs.
   if (record().deleting() && !record().has_attempt()) kill("the VM is being deleted", actions);
   if (process_ == Process::kDying) return std::nullopt;
+  if (source_ && record_holds(source_->attempt()) && attempt.tightenings_heard() < attempt.tightenings() &&
+      source_->keeps_to_its_record())
+    return change(Change::HEARD, attempt.number());
   if (source_) return source_->wants_arm() ? Wish{change(Change::ARM, source_->attempt().value)} : std::nullopt;
   if (!record().has_attempt()) return std::nullopt;
 

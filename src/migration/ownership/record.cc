@@ -72,6 +72,12 @@ bool note_abort(Attempt& attempt, const Ending& ending) {
   return true;
 }
 
+bool note_heard(Attempt& attempt, uint32_t tightenings) {
+  if (tightenings <= attempt.tightenings_heard() || tightenings > attempt.tightenings()) return false;
+  attempt.set_tightenings_heard(tightenings);
+  return true;
+}
+
 bool advance(VmRecord& record, Attempt::State from, Attempt::State to) {
   if (record.attempt().state() != from) return false;
   record.mutable_attempt()->set_state(to);
@@ -122,6 +128,8 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
   switch (change.kind()) {
     case Change::ARM:
       return source && run.is(record.attempt().source_run()) && advance(record, Attempt::OPEN, Attempt::ARMED);
+    case Change::HEARD:
+      return source && note_heard(*record.mutable_attempt(), change.tightenings());
     case Change::ASK:
       return source && ask(record, change.ending());
     case Change::CLOSE:

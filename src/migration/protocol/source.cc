@@ -204,8 +204,9 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   const Duration growth = (met - flow_.distance - flow_.return_queue) / 2;
   const Duration trip = known + growth + Situation::kWakeUps + claim_time_;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
-  const Duration starved = std::min(3 * stall(), limits_.pause_budget / 2);
-  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 5, trip + starved) + devices_.resume_time()));
+  const Duration starved = std::min(3 * stall(), (limits_.pause_budget - excess_budget()) / 2);
+  const Duration spare = std::max((limits_.pause_budget - excess_budget()) / 5, trip + starved);
+  give_up.set_reserve_us(to_us(excess_budget() + spare + devices_.resume_time()));
 }
 
 void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {

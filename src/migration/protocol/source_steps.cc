@@ -85,6 +85,14 @@ void Source::keep_time(Time now, Actions& actions) {
     demand_.reservation_ticket = 0;
     demand_.keeps_link = false;
   }
+  if (now >= cut_short_at()) {
+    return end(
+        failed_ending(v1::REASON_PAUSE_BUDGET, Retry::kMayHelp,
+                      fmt::format("its budget was lowered to {} during the pause, which was undone after {}",
+                                  to_string(limits_.pause_budget - excess_budget()), to_string(now - pause_->began)),
+                      kAllowALongerPause),
+        actions);
+  }
   if (now < due()) return;
   if (stage_ < Stage::kGivingUp) return end(out_of_time(now), actions);
   // The process may have given up, but no grant has gone, and none will. The destination's refusal settles it.
@@ -95,7 +103,20 @@ void Source::keep_time(Time now, Actions& actions) {
 Time Source::next_limit(Time now) const {
   if (!waits_for_process()) return kNever;
   const Time pause_ends = stage_ >= Stage::kPausing && now < pause_is_over_at() ? pause_is_over_at() : kNever;
-  return std::min(pause_ends, now < due() ? due() : kNever);
+  return std::min({pause_ends, cut_short_at(), now < due() ? due() : kNever});
+}
+
+Duration Source::excess_budget() const {
+  if (stage_ < Stage::kPausing || stage_ > Stage::kGivingUp) return {};
+  const Duration allowed = std::min(operators_budget_, limits_.allowance - pause_->lost_before);
+  return limits_.pause_budget - std::clamp(allowed, Duration::zero(), limits_.pause_budget);
+}
+
+// A pause that is not predicted to fit would only cost the guest more.
+Time Source::cut_short_at() const {
+  if (excess_budget() == Duration::zero() || stage_ == Stage::kResuming || stage_ == Stage::kGivingUp) return kNever;
+  const Duration longest = scaled(limits_.pause_budget - excess_budget(), 0.8);
+  return pause_->began + (from_us(tally_.predicted_pause_us()) > longest ? Duration::zero() : longest);
 }
 
 cluster::Ending Source::out_of_time(Time now) const {
@@ -326,7 +347,7 @@ void Source::pause(const Situation& situation, Actions& actions) {
   BATON_CHECK(stage_ == Stage::kPrecopy && turn_ && turn_->granted_at && armed_);
   BATON_CHECK(guest_lost() < limits_.allowance);
   stage_ = Stage::kPausing;
-  pause_ = Pause{.began = situation.now, .trip_before = flow_.round_trip};
+  pause_ = Pause{.began = situation.now, .trip_before = flow_.round_trip, .lost_before = guest_lost()};
   limits_.pause_budget = std::min(limits_.pause_budget, limits_.allowance - guest_lost());
   convergence_.on_pause(situation.now);
   tally_.set_predicted_pause_us(to_us(situation.pause_with_flush() + claim_time_ + lock_time_));

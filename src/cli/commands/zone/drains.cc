@@ -117,8 +117,11 @@ bool start_across_cells(Context& context, const v1::StartDrainRequest& request, 
                   own.mutable_zone()->set_cell(name);
                   own.mutable_limits()->set_parallel(0);
                   own.mutable_limits()->set_cap_bytes_per_s(first_cap(share.cap_bytes_per_s(), selectors));
-                  const Drain part = cell.client().call(&Stub::StartDrain, cell.dated(own));
-                  if (part.has_zone() || is_over(part)) return;
+                  own = cell.dated(own);
+                  const Drain part = no_wait ? cell.client().call(&Stub::StartDrain, own)
+                                             : cell.client().call_until_stored(&Stub::StartDrain, own);
+                  const bool is_pending = !part.has_selector();
+                  if (part.has_zone() || is_over(part) || is_pending) return;
                   v1::ChangeRequest cancel;
                   cancel.set_name(part.name());
                   cancel.set_idempotency_key(new_idempotency_key());
