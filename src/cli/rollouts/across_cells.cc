@@ -204,6 +204,12 @@ void work_to_the_end(Context& context, Steward<Rollout>& steward, const Rollout&
   judge(context, parts, was_at_work);
 }
 
+void check_window(uint32_t max_hosts, uint32_t max_per_rack) {
+  if (max_per_rack <= max_hosts) return;
+  throw Error(Exit::kBadInput,
+              "the limit for one rack is above that for the zone; lower --max-per-rack, or raise --max-hosts");
+}
+
 Rollout change(Context& cell, Client::Method<v1::ChangeRequest, Rollout> call, const std::string& name) {
   return cell.client().call(call, cell.dated(cell.change(name)));
 }
@@ -264,9 +270,7 @@ void start_across_cells(Context& context, const v1::StartRolloutRequest& request
   Zone zone = context.zone();
   check_limit(request.limits().max_hosts());
   if (request.dry_run()) return dry_run(context, request, split(zone, request.selector()));
-  if (request.limits().max_per_rack() > request.limits().max_hosts())
-    throw Error(Exit::kBadInput,
-                "the limit for one rack is above that for the zone; lower --max-per-rack, or raise --max-hosts");
+  check_window(request.limits().max_hosts(), request.limits().max_per_rack());
   Parts<Rollout> parts = look_for(zone, request.name());
   if (needs_creating(parts, request)) {
     create(context, request, split(zone, request.selector()));
@@ -343,6 +347,10 @@ void update_across_cells(Context& context, const v1::UpdateRolloutRequest& reque
   require_no_missing(parts.missing);
   if (cells_at_work(parts).empty())
     throw Error(Exit::kRefused, fmt::format("rollout {} is already over; start another", request.name()));
+  if (const Rollout& part = any_of(parts); request.has_max_hosts() || request.has_max_per_rack()) {
+    check_window(request.has_max_hosts() ? request.max_hosts() : part.zone().limit(),
+                 request.has_max_per_rack() ? request.max_per_rack() : part.limits().max_per_rack());
+  }
   v1::UpdateRolloutRequest same_in_all = request;
   same_in_all.clear_name();
   same_in_all.clear_max_hosts();

@@ -72,11 +72,13 @@ class Worker {
     // The lease is lost, and the command is being killed.
     bool given_up = false;
     Time call_at{};
-    // The rollout's, as last heard. 0 is none.
+    // The loosest that the rollout has been heard to have since the command started. 0 is none.
     Duration time_limit{};
-    std::optional<Time> started_at{};
-    // The deadline that its command was last given is that of the time limit, and not of the lease.
-    std::optional<Duration> ends_after{};
+    Time started_at = kNever;
+    // The command is being killed for that limit.
+    bool is_out_of_time = false;
+
+    Time time_is_up_at() const { return time_limit > 0s && started_at != kNever ? started_at + time_limit : kNever; }
   };
 
   // Returns when.
@@ -89,12 +91,8 @@ class Worker {
   // Controllers' clocks may differ a little, so a command is ended well before its lease.
   Time deadline_after(Time renewed_at) const { return renewed_at + flags_.lease - flags_.lease / 8; }
   void extend(Job& job) const {
-    // The command is being killed, whatever the limit is by now.
-    if (job.ends_after && Time::clock::now() >= job.started_at.value() + *job.ends_after) return;
-    if (!job.started_at) job.started_at = Time::clock::now();
-    const Time time_is_up = job.time_limit > 0s ? *job.started_at + job.time_limit : kNever;
-    job.ends_after = time_is_up <= deadline_after(job.renewed_at) ? std::optional(job.time_limit) : std::nullopt;
-    job.hook->extend(std::min(time_is_up, deadline_after(job.renewed_at)));
+    job.started_at = std::min(job.started_at, Time::clock::now());
+    job.hook->extend(deadline_after(job.renewed_at));
   }
   std::string etag() { return client_.get(&Stub::GetCluster, "").etag(); }
 
@@ -144,11 +142,13 @@ class Worker {
     if (job.given_up) return outcome.has_value();
     if (Time::clock::now() < job.call_at) return false;
     if (!outcome) {
+      // The limit may have been raised or removed, which only a renewal shows.
+      job.must_renew |= !job.is_out_of_time && Time::clock::now() >= job.time_is_up_at();
       if (job.must_renew || Time::clock::now() - job.renewed_at > flags_.lease / 4) renew(job);
       return false;
     }
-    if (outcome->expired && !job.ends_after) throw Error(Exit::kRefused, "its lease could not be renewed in time");
-    report(job, outcome->expired ? "the command was killed at its time limit of " + to_string(*job.ends_after)
+    if (outcome->expired && !job.is_out_of_time) throw Error(Exit::kRefused, "its lease could not be renewed in time");
+    report(job, outcome->expired ? "the command was killed at its time limit of " + to_string(job.time_limit)
                                  : outcome->failure);
     return true;
   } catch (const Error& error) {
@@ -175,10 +175,15 @@ class Worker {
 
   void renew(Job& job) {
     const Time sent = Time::clock::now();
-    job.time_limit = from_ms(client_.call(&Stub::RenewRolloutLease, renewal_of(job)).command_time_limit_ms());
+    const Duration limit = from_ms(client_.call(&Stub::RenewRolloutLease, renewal_of(job)).command_time_limit_ms());
     job.renewed_at = sent;
     job.must_renew = false;
-    extend(job);
+    if (job.is_out_of_time) return;
+    // A lower limit takes nothing back that is under way.
+    const bool is_looser = limit == 0s || (job.time_limit > 0s && limit > job.time_limit);
+    if (is_looser || job.started_at == kNever) job.time_limit = limit;
+    job.is_out_of_time = sent >= job.time_is_up_at();
+    job.is_out_of_time ? job.hook->end() : extend(job);
   }
 
   void report(const Job& job, const std::string& failure) {

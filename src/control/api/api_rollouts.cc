@@ -70,8 +70,7 @@ absl::Status validate_start(const v1::StartRolloutRequest& request) {
   checks.also(validate(request.settings()));
   checks.also(validate(limits, request.has_zone()));
   if (request.has_zone()) checks.also(validate(request.zone()));
-  checks.that(limits.max_per_rack() <= limits.max_hosts() || request.has_zone(),
-              "the limit for one rack is above that for the fleet; lower max_per_rack, or raise max_hosts");
+  if (!request.has_zone()) checks.also(check_window(limits));
   return checks.status();
 }
 
@@ -225,7 +224,25 @@ absl::Status validate_update(const v1::UpdateRolloutRequest& request) {
   return checks.status();
 }
 
-absl::StatusOr<Calls::Write> plan_update(const Parts& parts, const v1::UpdateRolloutRequest& request) {
+// As at a start, but only for what the request changes. A limit that was stored before must not stop another's change.
+absl::Status check_new_limits(Parts& parts, const Rollout& rollout, const v1::RolloutLimits& limits,
+                              const v1::UpdateRolloutRequest& request) {
+  absl::Status status;
+  if (!rollout.stored().has_zone() && (request.has_max_hosts() || request.has_max_per_rack()))
+    status = check_window(limits);
+  if (limits.reserve_percent() <= rollout.stored().limits().reserve_percent() || rollout.waiting_by_rack.empty())
+    return status;
+  Names waiting;
+  for (const auto& [rack, hosts] : rollout.waiting_by_rack) waiting.insert(hosts.begin(), hosts.end());
+  Names out = rollout.not_back;
+  std::erase_if(out, [&](const std::string& name) { return parts.context.fleet.host(name)->up(); });
+  for (const auto state : {RolloutHost::EMPTYING, RolloutHost::READY})
+    out.insert(rollout.hosts_in[state].begin(), rollout.hosts_in[state].end());
+  status.Update(check_reserve(limits, waiting, parts.spare_room, out));
+  return status;
+}
+
+absl::StatusOr<Calls::Write> plan_update(Parts& parts, const v1::UpdateRolloutRequest& request) {
   const Fleet& fleet = parts.context.fleet;
   const Rollout* rollout = fleet.rollout(request.name());
   if (!rollout) return not_found("rollout", request.name());
@@ -246,7 +263,8 @@ absl::StatusOr<Calls::Write> plan_update(const Parts& parts, const v1::UpdateRol
     if (rollout->is_over()) return refused("rollout {} is already over; start another", rollout->name);
     if (stored.has_zone() && (request.has_max_hosts() || request.has_cap_bytes_per_s()))
       return is_part_of_a_zone("rollout " + rollout->name);
-    status = check_controllers(parts, stored);
+    status = check_new_limits(parts, *rollout, limits, request);
+    status.Update(check_controllers(parts, stored));
     status.Update(yield_to_later_calls(write, changes.subjects(), seen, fleet));
     write.decides.push_back(changes.subjects());
   }
@@ -424,6 +442,17 @@ absl::StatusOr<Calls::Write> plan_retry(const Parts& parts, const Rollout& rollo
   return unless_overtaken(std::move(write), step_of(rollout, host), seen, fleet);
 }
 
+// For a host that is reported done. Only an operator's resumption, or a higher limit, ends the halt that it caused.
+void keep_halted(store::Transaction& transaction, const Rollout& rollout, const RolloutStep& step) {
+  const uint32_t round = rollout.record.round();
+  const bool counts = step.record.state() == RolloutHost::FAILED && step.record.round() == round;
+  if (!counts || rollout.state() != v1::Rollout::HALTED) return;
+  cluster::RolloutRecord record = rollout.record;
+  record.set_repaired_failures(record.repaired_in_round() == round ? record.repaired_failures() + 1 : 1);
+  record.set_repaired_in_round(round);
+  transaction.puts.push_back({keys::kRollout + rollout.name, record.SerializeAsString()});
+}
+
 absl::StatusOr<Calls::Write> plan_report(Parts& parts, const v1::ReportRolloutHostRequest& request) {
   Context& context = parts.context;
   const absl::StatusOr<const Rollout*> named = rollout_with_host(request.rollout(), request.host(), context.fleet);
@@ -449,6 +478,7 @@ absl::StatusOr<Calls::Write> plan_report(Parts& parts, const v1::ReportRolloutHo
   next.set_reported_at(context.clock.now_ms());
   next.set_awaits_agent(done);
   if (done) {
+    keep_halted(write.transaction, rollout, step);
     return_to_service(write.transaction, step, context.fleet, parts.views);
   } else {
     cancel_drain_of(write.transaction, step, context.fleet, parts.views);

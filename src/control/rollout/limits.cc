@@ -37,6 +37,12 @@ absl::Status validate(const v1::RolloutLimits& limits, bool has_zone) {
   return checks.status();
 }
 
+absl::Status check_window(const v1::RolloutLimits& limits) {
+  if (limits.max_per_rack() <= limits.max_hosts()) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "the limit for one rack is above that for the fleet; lower max_per_rack, or raise max_hosts");
+}
+
 v1::RolloutLimits asked_limits(const cluster::RolloutRecord& rollout) {
   v1::RolloutLimits limits = rollout.rollout().limits();
   limits.set_reserve_percent(reserve_of(rollout, 0));

@@ -9,6 +9,8 @@ namespace baton::control {
 
 // A cell may have no part of its zone's window.
 absl::Status validate(const v1::RolloutLimits& limits, bool has_zone);
+// For a rollout of one cluster, since a cell has only a part of its zone's max_hosts.
+absl::Status check_window(const v1::RolloutLimits& limits);
 
 // Those that an operator has asked for. The stored reserve was raised to the one for restarts.
 v1::RolloutLimits asked_limits(const cluster::RolloutRecord& rollout);

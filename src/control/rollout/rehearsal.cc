@@ -14,10 +14,11 @@ constexpr int kMostLastResorts = 1000;
 
 }  // namespace
 
-absl::Status check_reserve(const v1::RolloutLimits& limits, const Names& hosts, SpareRoom& spare_room) {
+absl::Status check_reserve(const v1::RolloutLimits& limits, const Names& hosts, SpareRoom& spare_room,
+                           const Names& out) {
   double most = 0;
   for (const std::string& host : hosts) {
-    most = std::max(most, spare_room.percent_without({host}));
+    most = std::max(most, spare_room.percent_without({host}, {}, out));
     if (most >= limits.reserve_percent()) return absl::OkStatus();
   }
   return refused(

@@ -8,8 +8,9 @@
 
 namespace baton::control {
 
-// Refuses a reserve under which none of the hosts could be begun.
-absl::Status check_reserve(const v1::RolloutLimits& limits, const Names& hosts, SpareRoom& spare_room);
+// Refuses a reserve under which none of the hosts could be begun, even once those that are `out` are back.
+absl::Status check_reserve(const v1::RolloutLimits& limits, const Names& hosts, SpareRoom& spare_room,
+                           const Names& out = {});
 
 // Empty if the reserve leaves room to begin that host.
 std::string why_reserve_holds_back(const std::string& host, uint32_t reserve_percent, SpareRoom& spare_room);

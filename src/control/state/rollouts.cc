@@ -75,7 +75,8 @@ v1::Rollout::State Rollout::state() const {
 
 uint32_t Rollout::failures() const {
   const auto count = failures_by_round.find(record.round());
-  return count == failures_by_round.end() ? 0 : count->second;
+  const uint32_t repaired = record.repaired_in_round() == record.round() ? record.repaired_failures() : 0;
+  return repaired + (count == failures_by_round.end() ? 0 : count->second);
 }
 
 const RolloutStep& Rollout::step(const std::string& host) const {
