@@ -220,7 +220,8 @@ std::string limits_of(const v1::DrainLimits& limits) {
 
 std::string planned_move_of(const v1::PlannedMove& move) {
   const std::string method = move.method() == v1::METHOD_LIVE ? "" : ", by a " + summary(move.method());
-  return move.cause() + method + (move.not_before() == 0 ? "" : ", not before " + moment(move.not_before()));
+  return move.cause() + method + (move.not_before() == 0 ? "" : ", not before " + moment(move.not_before())) +
+         (move.has_sooner() ? "; or sooner, " + planned_move_of(move.sooner()) : "");
 }
 
 std::string attempt_details(const v1::Progress& progress) {

@@ -115,8 +115,8 @@ absl::StatusOr<Calls::Write> plan_adopt(Parts& parts, const v1::UnrecordedVmRequ
   if (!vm && (*copy)->policy().ByteSizeLong() > 0 && validate((*copy)->policy()).ok()) {
     *record.mutable_policy() = (*copy)->policy();
     record.mutable_policy()->DiscardUnknownFields();
-    if (record.policy().notice_ms() != 0) record.set_notice_from(context.clock.now_ms());
   }
+  if (before.owner() != request.host()) context.renew_notice(record);
   if (!renamed) migration::choose_copy(record, context.store.position(), request.host());
   Calls::Write write{.names = {request.name()}, .vm_ids = {record.id()}, .about = {request.host()}};
   const Host& host = *context.fleet.host(request.host());

@@ -220,6 +220,7 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
     erase_vm(transaction, record, revision);
   } else if (current && !must_wait(wanted, record, revision, context_) && apply(after, author, wanted)) {
     if (wanted.kind() == cluster::Change::REFUSE) context_.doubt_refusal(record, after);
+    if (wanted.kind() == cluster::Change::RECOVER && after.owner() != record.owner()) context_.renew_notice(after);
     swap_in(transaction, record, revision, after);
     if (wanted.kind() == cluster::Change::CLAIM) Journal(record).on_claim(transaction, wanted.arrival());
   } else {

@@ -376,6 +376,7 @@ void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& 
     cluster::VmRecord record = vm->record;
     migration::make_current(record, present, context_.new_id());
     migration::adopt(record, host.name, host.record.run(), copy);
+    if (vm->owner != &host) context_.renew_notice(record);
     swap_in(transaction, vm->record, vm->revision, record);
     Journal(record).on_adoption(transaction, copy.snapshot());
     bytes += copy.snapshot().ByteSizeLong() + record.ByteSizeLong();

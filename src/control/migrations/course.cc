@@ -226,13 +226,8 @@ class Steering {
     course_.placed = &host;
     migration::reassign(vm_, HostName{host.name});
     vm_.set_newly_placed(true);
-    renew_notice();
+    context_.renew_notice(vm_);
     course_.notes.emplace_back("vm_reassigned", "to " + host.name);
-  }
-
-  // What was planned for its new host was not shown to it before.
-  void renew_notice() {
-    if (vm_.policy().notice_ms() != 0) vm_.set_notice_from(context_.clock.now_ms());
   }
 
   // `host` is the migration's source or its destination.
@@ -345,7 +340,7 @@ class Steering {
     const bool owned = vm_.owner() == host && !is_fenced(host);
     if (owned && vm_.start_failures().empty() && (vm_.running_run() != 0 || !should_run(vm_))) {
       migration().clear_failure();
-      renew_notice();
+      context_.renew_notice(vm_);
       return finish(v1::Migration::RELOCATED);
     }
     if (!owned) {
@@ -826,7 +821,7 @@ class Steering {
 
   void complete() {
     migration().clear_failure();
-    renew_notice();
+    context_.renew_notice(vm_);
     if (record().attempt() == vm_.last_attempt()) {
       record().set_destination_pause_us(vm_.ending().destination_pause_us());
       if (const uint64_t lost = vm_.ending().claimed_guest_lost_us())
@@ -837,6 +832,9 @@ class Steering {
 
   void let_go_of_vm() {
     vm_.clear_migration();
+    // A drain shows no restart while it is moving the VM in another way.
+    if (vm_.policy().restart_notice_ms() != 0 && migration().method() != v1::METHOD_RESTART)
+      vm_.set_restart_allowed_at(context_.clock.now_ms());
     if (record().deletes_vm()) vm_.set_deleting(true);
   }
 

@@ -244,13 +244,16 @@ int32_t urgency_of(const v1::Migration& migration, const Fleet& fleet) {
 std::optional<v1::PlannedMove> planned_move_of(const Vm& vm, const std::function<NextMove(const Drain&)>& next_move_in,
                                                const Context& context) {
   const Fleet& fleet = context.fleet;
-  std::vector<std::tuple<Duration, std::string, v1::MoveMethod>> moves;
-  if (const Migration* migration = fleet.migration(vm.record.migration())) {
-    if (migration->stored().state() != v1::Migration::QUEUED) return std::nullopt;
+  using Move = std::tuple<Duration, std::string, v1::MoveMethod>;
+  std::vector<Move> moves;
+  // Notice runs on while another migration does, since that may fail. So what would follow it is shown meanwhile.
+  const Migration* migration = fleet.migration(vm.record.migration());
+  if (migration && migration->stored().state() == v1::Migration::QUEUED) {
     moves.emplace_back(wait_for_schedule(vm, migration->record, context), "migration " + migration->name,
                        v1::METHOD_LIVE);
   }
   for (const Drain* drain : unfinished_drains_of(*vm.owner, fleet)) {
+    if (migration && migration->stored().drain() == drain->name) continue;
     const NextMove next = next_move_in(*drain);
     moves.emplace_back(next.wait, "drain " + drain->name, next.method);
   }
@@ -259,11 +262,19 @@ std::optional<v1::PlannedMove> planned_move_of(const Vm& vm, const std::function
       moves.emplace_back(wait_for_schedule(vm, rollout, context), "rollout " + name, v1::METHOD_LIVE);
   }
   if (moves.empty() || vm.record.deleting()) return std::nullopt;
-  const auto& [wait, cause, method] = *std::ranges::min_element(moves);
-  v1::PlannedMove move;
-  move.set_cause(cause);
-  move.set_method(method);
-  if (wait > 0s) move.set_not_before(context.wall_ms() + to_ms(wait));
+  const auto view_of = [&](const Move& each) {
+    const auto& [wait, cause, method] = each;
+    v1::PlannedMove move;
+    move.set_cause(cause);
+    move.set_method(method);
+    if (wait > 0s) move.set_not_before(context.wall_ms() + to_ms(wait));
+    return move;
+  };
+  std::ranges::sort(moves);
+  const auto restart = std::ranges::find(moves, v1::METHOD_RESTART, [](const Move& each) { return std::get<2>(each); });
+  if (restart == moves.end()) return view_of(moves.front());
+  v1::PlannedMove move = view_of(*restart);
+  if (std::get<0>(moves.front()) < std::get<0>(*restart)) *move.mutable_sooner() = view_of(moves.front());
   return move;
 }
 

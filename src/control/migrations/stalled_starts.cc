@@ -48,6 +48,7 @@ void StalledStarts::steer(const Vm& vm, Course& course) {
   if (!record_failed_start(record, *vm.owner, obstacle) || !migration::reassign(record, HostName{host->name})) return;
   course.vm = std::move(record);
   course.vm.set_newly_placed(true);
+  context_.renew_notice(course.vm);
   course.placed = host;
   course.notes.emplace_back("vm_reassigned", "to " + host->name);
 }
