@@ -54,6 +54,11 @@ bool lacks_tally(const Migration& migration, const Fleet& fleet) {
          (ending.has_tally() && !same(stored.tally(), combined(migration.record.earlier(), ending.tally())));
 }
 
+// Two planners may each try to end a migration. Its moment shows whose write went through.
+std::string ending_of(const cluster::MigrationRecord& migration) {
+  return migration.migration().name() + " " + canonical_bytes(migration.finished());
+}
+
 }  // namespace
 
 void Planner::Queue::push(const std::string& vm) {
@@ -137,7 +142,10 @@ void Planner::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*re
 }
 
 void Planner::on_migration(const Migration& migration) {
-  if (is_finished(migration.stored()) && ending_.erase(migration.name) > 0) count_ending(migration.stored());
+  if (is_finished(migration.stored()) && !ending_.empty()) {
+    if (ending_.contains(ending_of(migration.record))) count_ending(migration.stored());
+    ending_.erase(ending_.lower_bound(migration.name + " "), ending_.lower_bound(migration.name + "!"));
+  }
   if (migration.record.released_vm() && released_.insert(migration.name).second) released_alarm_.ring_soon();
   review_soon(migration.stored().vm());
   if (migration.stored().state() != v1::Migration::RUNNING) review_first_in_line();
@@ -263,7 +271,7 @@ void Planner::finish_released_migrations() {
     if (!is_finished(course.migration->migration())) continue;
     store::Transaction transaction{.conditions = {membership_.term()}};
     swap_in(transaction, keys::kMigration + name, migration.revision, *course.migration);
-    ending_.insert(name);
+    ending_.insert(ending_of(*course.migration));
     context_.commit(std::move(transaction), [this, failed = course.migration->migration()](const auto& outcome) {
       if (!committed(outcome)) return;
       context_.observer.on_note("migration_failed", failed.name() + " " + failed.vm(), failed.failure().detail());
@@ -384,8 +392,7 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
     starting_[vm.name] = vm.owner->name;
     starting_by_source_.set(vm.owner->name, vm.name, true);
   }
-  if (course.migration && is_finished(course.migration->migration()))
-    ending_.insert(course.migration->migration().name());
+  if (course.migration && is_finished(course.migration->migration())) ending_.insert(ending_of(*course.migration));
   writing_.insert(vm.name);
   const bool is_lost = vm.owner->record.fenced();
   if (is_lost) restarting_.insert(vm.name);

@@ -145,6 +145,11 @@ Duration wait_for_schedule(const Vm& vm, const Drain& drain, const Standing& sta
                                                : wait_for_schedule(vm, drain, context);
 }
 
+void count_last_resort(v1::Drain& view, v1::MoveMethod method) {
+  if (method == v1::METHOD_RESTART) view.set_vms_restarted(view.vms_restarted() + 1);
+  if (method == v1::METHOD_LONG_PAUSE) view.set_vms_paused_long(view.vms_paused_long() + 1);
+}
+
 cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fleet& fleet) {
   v1::Drain& view = *record.mutable_drain();
   const uint32_t left_behind = view.vms_blocked() + view.vms_moving();
@@ -155,6 +160,7 @@ cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fle
     if (!is_finished(stored)) record.add_last_migrations(name);
     if (!has_moved(stored) || std::ranges::count(record.hosts(), stored.destination()) > 0) continue;
     view.set_vms_moved(std::min(view.vms_moved() + 1, view.vms_total()));
+    count_last_resort(view, stored.method());
     // It was still on its host when the time limit passed.
     const auto blocker = std::find_if(view.blockers().begin(), view.blockers().end(),
                                       [&](const auto& each) { return each.vm() == stored.vm(); });

@@ -30,6 +30,8 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Context& context, c
 // For its notice and its window.
 Duration wait_for_schedule(const Vm& vm, const Drain& drain, const Standing& standing, const Context& context);
 
+// For a VM that the drain has moved by that method.
+void count_last_resort(v1::Drain& view, v1::MoveMethod method);
 // The record of a drain that is over, with those of its last migrations counted that have finished since.
 cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fleet& fleet);
 

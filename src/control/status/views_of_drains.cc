@@ -160,11 +160,6 @@ bool is_arriving(const Vm& vm, const Host& host, const Drain& drain) {
   return (vm.record.attempt().destination() == host.name || restarts_here) && !drain.hosts.contains(vm.owner->name);
 }
 
-void count_last_resort(v1::Drain& view, v1::MoveMethod method) {
-  if (method == v1::METHOD_RESTART) view.set_vms_restarted(view.vms_restarted() + 1);
-  if (method == v1::METHOD_LONG_PAUSE) view.set_vms_paused_long(view.vms_paused_long() + 1);
-}
-
 // For a dry run.
 void add_last_resort(v1::Drain& view, const Vm& vm, const Host& host, const v1::Failure& failure) {
   const v1::MoveMethod method = last_resort_of(vm.record.policy());
@@ -354,6 +349,7 @@ const v1::Drain& Views::recount(const Drain& drain) const {
       census.view.set_vms_total(std::max(census.view.vms_total(), 1U) - 1);
     } else if (has_moved(migration->stored())) {
       census.view.set_vms_moved(census.view.vms_moved() + 1);
+      count_last_resort(census.view, migration->stored().method());
     }
   }
   for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
@@ -474,6 +470,9 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
                                               record.hosts_size());
   record.set_undrained_vms_total(record.undrained_vms_total() + census.view.vms_total());
   record.set_undrained_vms_moved(record.undrained_vms_moved() + census.view.vms_moved());
+  // The census began with these two as they were stored, and so does every later one.
+  record.mutable_drain()->set_vms_restarted(census.view.vms_restarted());
+  record.mutable_drain()->set_vms_paused_long(census.view.vms_paused_long());
   for (const std::string& name : running_from(undrained, drain, fleet_)) record.add_undrained_migrations(name);
   Names leaving;
   std::ranges::set_intersection(drain.hosts, undrained, std::inserter(leaving, leaving.end()));
