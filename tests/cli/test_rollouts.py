@@ -103,6 +103,20 @@ def test_a_canary_that_hangs_is_killed_at_its_time_limit_and_tried_again_in_a_wi
     assert "host-0" in (tmp_path / "LOG").read_text().split()
 
 
+@pytest.mark.parametrize("first, then", [("1h", "1s"), ("0", "1s")])
+def test_a_lower_time_limit_kills_no_command_that_is_under_way(cluster, tmp_path, first, then):
+    began, lowered = tmp_path / "began", tmp_path / "lowered"
+    cluster.run("rollout", "start", "kernel", "host-0")
+    cluster.run("rollout", "set", "kernel", "--exec-time-limit", first)
+    # The lease is renewed every 2 s.
+    command = f"touch {began}; until test -e {lowered}; do sleep 0.1; done; sleep 4"
+    with cluster.background("rollout", "work", "kernel", "--lease-time", "8s", "--exec", command) as worker:
+        eventually(began.exists, "the command to begin")
+        cluster.run("rollout", "set", "kernel", "--exec-time-limit", then)
+        lowered.touch()
+        assert worker.wait() == 0
+
+
 def test_only_a_report_lifts_the_cordon_of_a_host_that_a_worker_has_had(cluster):
     cluster.run("rollout", "start", "kernel", "host-0", "host-1", "--max-hosts", 2)
     host, lease = eventually(lambda: cluster.run("rollout", "next", "kernel", status=None).stdout.split(), "a host")

@@ -323,6 +323,80 @@ TEST_F(LastResortTest, ARestartIsShownForItsNoticeCountedFromWhenItWasBothAllowe
   EXPECT_TRUE(migration::is_to_restart(record("vm")));
 }
 
+TEST_F(LastResortTest, ARestartIsShownBeforeAMoveThatMayBeginSooner) {
+  add_simulated("when_stuck: RESTART restart_notice_ms: 60000");
+  call(&Api::start_rollout, "name: 'r' all_hosts: true limits { max_hosts: 1 }").value();
+  wait(2s);
+  ASSERT_EQ(shown().planned_move().cause(), "rollout r");
+  const std::string name = drain_until_stuck();
+  EXPECT_EQ(shown().planned_move().cause(), "drain " + name);
+  EXPECT_EQ(shown().planned_move().method(), v1::METHOD_RESTART);
+  EXPECT_EQ(shown().planned_move().sooner().cause(), "rollout r");
+}
+
+TEST_F(LastResortTest, ARestartsNoticeDoesNotRunOutUnseenInAnothersMigration) {
+  add_simulated("when_stuck: RESTART restart_notice_ms: 20000");
+  drain_until_stuck();
+  migrate("vm");
+  wait(25s);
+  EXPECT_EQ(shown().planned_move().method(), v1::METHOD_RESTART);
+  fail("vm", v1::REASON_STALLED, /*retry=*/false);
+  wait(18s);
+  EXPECT_EQ(events("VM_SHUTDOWN"), 0);
+  wait(4s);
+  EXPECT_EQ(events("VM_SHUTDOWN"), 1);
+}
+
+TEST_F(LastResortTest, ADrainThatBeginsDuringAnothersMigrationIsShownAtOnce) {
+  add_simulated("");
+  migrate("vm");
+  set("notice_ms: 20000", "'notice_ms'").value();
+  const std::string name = start_drain(kDrain);
+  EXPECT_EQ(shown().planned_move().cause(), "drain " + name);
+}
+
+TEST_F(LastResortTest, AVmThatIsRestartedElsewhereHasItsWholeNoticeOfWhatWasPlannedThere) {
+  add_simulated("");
+  set("notice_ms: 20000", "'notice_ms'").value();
+  add_host("d");
+  wait(1min);
+  const uint64_t before = record("vm").notice_from();
+  call(&Api::restart_vm, "name: 'vm' elsewhere: true" + etag_of_vm("vm")).value();
+  wait(100ms);
+  report("a", Change::RECOVER);
+  ASSERT_NE(record("vm").owner(), "a");
+  EXPECT_GE(record("vm").notice_from(), before + 60'000);
+}
+
+TEST_F(LastResortTest, ADrainStillCountsTheRestartsOfAHostThatIsUndrained) {
+  add_guest(kRestart);
+  add_host("d");
+  add_vm("late", "d");
+  add_host("e");
+  const std::string name = start_drain("selector { hosts: ['a', 'd'] } settings { deadline_ms: 30000 }");
+  fail("vm", v1::REASON_STALLED, /*retry=*/false);
+  wait(1s);
+  report("a", Change::POWERED_OFF);
+  report(record("vm").owner(), Change::STARTED);
+  ASSERT_EQ(drain(name).vms_restarted(), 1);
+  call(&Api::undrain_hosts, "selector { hosts: 'a' }").value();
+  EXPECT_EQ(drain(name).vms_restarted(), 1);
+  complete("late");
+  wait(1s);
+  EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
+  EXPECT_EQ(drain(name).vms_restarted(), 1);
+}
+
+TEST_F(LastResortTest, ADrainCountsARestartThatEndsAfterItsCancel) {
+  add_guest(kRestart);
+  const std::string name = drain_until_stuck();
+  report("a", Change::POWERED_OFF);
+  call(&Api::cancel_drain, named(name)).value();
+  report(record("vm").owner(), Change::STARTED);
+  EXPECT_EQ(drain(name).vms_moved(), 1);
+  EXPECT_EQ(drain(name).vms_restarted(), 1);
+}
+
 TEST_F(LastResortTest, ADryRunSaysWhichVmsWouldNeedOne) {
   v1::VmSpec slow = vm_spec();
   slow.mutable_devices(0)->set_stop_ms(2000);

@@ -1,6 +1,7 @@
 // The course of one migration: retries, cleanup, withdrawal and fencing.
 #include <fmt/format.h>
 
+#include "control/state/keys.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {
@@ -134,6 +135,35 @@ TEST_F(MigrationTest, ItIsCountedOnceThoughItsPlannerIsCutOffAsItCountsIt) {
   host("a").change("vm", Change::RELEASE, parse<cluster::Ending>("tally { sent_bytes: 42 }"));
   wait(30s);
   ASSERT_EQ(&planner(), &second);
+  EXPECT_EQ(counted, 1);
+}
+
+TEST_F(MigrationTest, AFailureIsCountedOnceThoughItsPlannerIsFrozenAsItEndsIt) {
+  Node& first = planner();
+  Node& second = start_controller();
+  int counted = 0;
+  first.on_counted = second.on_counted = [&](const Migration&) { ++counted; };
+  asked = &second;
+  const std::string name = migrate("vm");
+  bool is_frozen = false;
+  store.on_sent = [&](const store::Transaction& transaction) {
+    for (const store::Entry& put : transaction.puts) {
+      cluster::MigrationRecord record;
+      if (put.key != keys::kMigration + name || !record.ParseFromString(put.value) || !record.has_finished()) continue;
+      if (std::exchange(is_frozen, true)) continue;
+      first.store->set_cut_off(true);
+      first.pause();
+    }
+  };
+  fail("vm", v1::REASON_STALLED, /*retry=*/false);
+  wait(30s);
+  ASSERT_EQ(&planner(), &second);
+  ASSERT_EQ(counted, 1);
+  store.on_sent = nullptr;
+  first.store->set_cut_off(false);
+  wait(1s);
+  first.resume();
+  wait(30s);
   EXPECT_EQ(counted, 1);
 }
 

@@ -6,6 +6,7 @@
 #include "control/migrations/course.h"
 #include "control/migrations/vm_policy.h"
 #include "control/placement/need.h"
+#include "migration/ownership/record.h"
 
 namespace baton::control {
 namespace {
@@ -120,6 +121,14 @@ std::string awaited_of_rollout(const std::string& name, const Fleet& fleet) {
 std::string awaited_of_cordon(const std::string& name, const Fleet& fleet) {
   const Cordon* cordon = fleet.cordon(name);
   if (!cordon) return "";
+  for (const std::string& host : cordon->hosts) {
+    for (const Vm* vm : fleet.hosts().at(host).vms) {
+      // Its host's controller hands it over once it has shut down, and may not have seen the cordon.
+      const bool restarts_here =
+          migration::is_asked_to_shut_down(vm->record) && migration::restart_destination(vm->record) == host;
+      if (restarts_here) return for_the_planner(vm->record.migration());
+    }
+  }
   return awaited_of_attempts(cordon->hosts, fleet, [&](const Host& /*source*/, const Host& destination) {
     return cordon->hosts.contains(destination.name);
   });

@@ -105,6 +105,34 @@ TEST_F(RolloutLimitsTest, AHigherNumberOfFailuresEndsAHaltAndALowerOneBeginsIt) 
   EXPECT_EQ(update("max_failures: 1")->state(), v1::Rollout::HALTED);
 }
 
+TEST_F(RolloutLimitsTest, RepairingTheFailedHostsEndsNoHalt) {
+  add_fleet(6, 1, 0);
+  start("max_hosts: 2");
+  const std::array taken{take(), take()};
+  for (const Taken& each : taken) {
+    report(each, "FAILED").value();
+    call(&Api::report_rollout_host, "rollout: 'r' state: DONE host: '" + each.host() + "'").value();
+  }
+  wait(5s);
+  EXPECT_EQ(shown().state(), v1::Rollout::HALTED);
+  EXPECT_EQ(stored_under(keys::kCordon), 0);
+  EXPECT_EQ(update("max_failures: 2")->state(), v1::Rollout::HALTED);
+  EXPECT_EQ(call(&Api::resume_rollout, named("r"))->failures(), 0);
+  work();
+  EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
+}
+
+TEST_F(RolloutLimitsTest, AChangeIsRefusedWhereAStartWouldBe) {
+  add_fleet(10, 2, 0);
+  start("max_hosts: 4 max_per_rack: 2");
+  EXPECT_THAT(update("max_hosts: 1"), Fails(StatusCode::kInvalidArgument));
+  EXPECT_THAT(update("max_per_rack: 5"), Fails(StatusCode::kInvalidArgument));
+  EXPECT_THAT(update("reserve_percent: 91"), Fails(StatusCode::kFailedPrecondition));
+  // The four hosts that are out will bring their room back.
+  ASSERT_EQ(shown().places_taken(), 4);
+  EXPECT_TRUE(update("max_hosts: 1 max_per_rack: 1 reserve_percent: 89").ok());
+}
+
 TEST_F(RolloutLimitsTest, ALowerReserveLetsItGoOn) {
   add_fleet(10, 1, 2);
   start("max_hosts: 10 reserve_percent: 35");

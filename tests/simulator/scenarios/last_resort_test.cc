@@ -233,6 +233,25 @@ TEST(LongPause, IsUndoneAtOnceIfItsOwnerWithdrawsIt) {
   EXPECT_EQ(drained.last().failure().detail(), "the VM's policy no longer allows it");
 }
 
+TEST(LongPause, IsUndoneAtOnceIfItNoLongerFitsItsOwnersLimit) {
+  Drained drained(kOutwritesTheLink, kPause);
+  drained.start();
+  drained.await_long_pause();
+  drained.set_policy("when_stuck: PAUSE longest_pause_ms: 1000");
+  EXPECT_TRUE(drained.world.run_until([&] { return drained.runs_on() == HostName{"host-0"}; }, 200ms));
+  EXPECT_EQ(drained.finish().vms_blocked(), 1);
+}
+
+TEST(LongPause, GoesOnIfItStillFitsItsOwnersLowerLimit) {
+  Drained drained(kOutwritesTheLink, kPause);
+  drained.start();
+  drained.await_long_pause();
+  drained.set_policy("when_stuck: PAUSE longest_pause_ms: 8000");
+  drained.finish();
+  EXPECT_THAT(drained.moves(), ElementsAre("METHOD_LIVE FAILED", "METHOD_LONG_PAUSE COMPLETED"));
+  EXPECT_EQ(drained.last().tally().pauses_undone(), 0);
+}
+
 TEST(LastResort, GoesOnWhenThePlannerIsKilled) {
   for (const char* policy : {kPause, kRestart}) {
     Drained drained(kOutwritesTheLink, policy);
