@@ -52,6 +52,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [avoiding-hosts](avoiding-hosts.md): what one VM learns of a host serves the others
 - [one-condition](one-condition.md): one answer to whether a VM is down, one list of what keeps it from moving, and whose fault a failed start is
 - [rollouts](rollouts.md): maintaining a fleet with a record for each host, and leases for workers
+- [confirming-orders](confirming-orders.md): why a cancel or a cordon is pending until its source has heard
 - [steering](steering.md): limits that change under way, a rollout's cap, and retries
 - [a-remote-console](a-remote-console.md): numbered calls in place of a stream, and history that moves in the pause
 - [last-resorts](last-resorts.md): a long pause or a restart for a VM that cannot move live, as migrations of their own

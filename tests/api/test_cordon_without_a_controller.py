@@ -2,13 +2,8 @@
 
 import time
 
-import pytest
 from support import store
 from support.cluster import SMALL, eventually
-
-
-class Lands(Exception):
-    pass
 
 
 def lands_after_a_cordon(cluster, vm, frozen, other):
@@ -34,9 +29,7 @@ def lands_after_a_cordon(cluster, vm, frozen, other):
     return was_in_time and has_landed
 
 
-@pytest.mark.xfail(reason="open bug: hosts that have not heard of the cordon hand the VM over", raises=Lands)
 def test_a_cordon_keeps_a_vm_off_whichever_controller_is_frozen(start_cluster):
     cluster = start_cluster("--controller-count", 2, "--hosts", 2)
     for frozen in (0, 1):
-        if lands_after_a_cordon(cluster, f"vm-{frozen}", f"controller-{frozen}", f"controller-{1 - frozen}"):
-            raise Lands
+        assert not lands_after_a_cordon(cluster, f"vm-{frozen}", f"controller-{frozen}", f"controller-{1 - frozen}")
