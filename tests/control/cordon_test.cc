@@ -185,7 +185,7 @@ TEST_F(CordonTest, AHostIsNotSafeWhileAnAttemptCanStillLandOnIt) {
   add_vm("vm", "b");
   migrate("vm", "destination: 'a'");
   arm("vm");
-  cordon(kHostA);
+  ASSERT_TRUE(call(&Api::cordon_hosts, kHostA + " reason: 'repairs'").status().GetPayload(kPending));
   EXPECT_EQ(why_not_safe("a"), "VM vm is migrating to it");
   // Not even an operator's choice of destination opens another attempt to it.
   fail("vm", v1::REASON_PEER_LOST, /*retry=*/true);

@@ -249,7 +249,7 @@ TEST_F(DrainTest, AVmThatArrivesAllTheSameIsDrainedToo) {
   add_vm("vm", "n0");
   migrate("vm", "destination: 'a'");
   arm("vm");
-  const std::string name = start_drain(kOld);
+  const std::string name{call(&Api::start_drain, kOld).status().GetPayload(kPending).value()};
   EXPECT_EQ(drain(name).state(), Drain::RUNNING);
   complete_all();
   EXPECT_EQ(drain(name).state(), Drain::FINISHED);

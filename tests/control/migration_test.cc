@@ -26,6 +26,10 @@ class MigrationTest : public Rig {
     Rig::fence(name);
     wait(100ms);
   }
+  void cordon_armed_destination() {
+    const auto cordon = call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'");
+    ASSERT_TRUE(cordon.status().GetPayload(kPending)) << cordon.status();
+  }
   // Fails each attempt as soon as it is open, until the migration is over.
   Migration fail_until_over(const std::string& name, v1::Reason reason) {
     for (int i = 0; i < 2000 && migration(name).state() != Migration::FAILED; ++i) {
@@ -64,7 +68,7 @@ TEST_F(MigrationTest, ALowMeasuredRateDoesNotMakeAnAttemptToACordonedHostTheLast
   report_progress("vm", "total_bytes: 600000 tally { sent_bytes: 1 } left_bytes: 590000");
   arm("vm");
   wait(1s);
-  ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'").ok());
+  cordon_armed_destination();
   wait(100ms);
   EXPECT_TRUE(record("vm").attempt().unwanted_ending().retry());
 }
@@ -77,7 +81,7 @@ TEST_F(MigrationTest, AnAttemptToACordonedHostIsTheLastIfThereIsNoTimeForAnother
     report_progress("vm", std::string("total_bytes: 600000000 tally { sent_bytes: 1 } left_bytes: ") + left);
     arm("vm");
     wait(1s);
-    ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'").ok());
+    cordon_armed_destination();
     wait(100ms);
     const Attempt attempt = record("vm").attempt();
     EXPECT_TRUE(attempt.unwanted());
@@ -279,7 +283,7 @@ TEST_F(MigrationTest, NothingButAFenceClosesAnArmedAttempt) {
   arm("vm");
   host("a").go_silent();
   host("b").go_silent();
-  call(&Api::cancel_migration, named(name)).value();
+  ASSERT_TRUE(call(&Api::cancel_migration, named(name)).status().GetPayload(kPending));
   wait(60s);
   EXPECT_EQ(record("vm").attempt().state(), Attempt::ARMED);
   EXPECT_TRUE(migration(name).in_doubt());

@@ -159,7 +159,8 @@ TEST_F(SelectionTest, SoIsOneWhoseAttemptIsArmed) {
   wait(1s);
   arm("vm");
   add_destinations(1, 1);
-  call(&Api::set_host_labels, "selector { hosts: 'b' } set { key: 'pool' value: 'batch' }").value();
+  const auto labelled = call(&Api::set_host_labels, "selector { hosts: 'b' } set { key: 'pool' value: 'batch' }");
+  ASSERT_TRUE(labelled.status().GetPayload(kPending));
   wait(1s);
   ASSERT_TRUE(record("vm").attempt().unwanted());
   host("a").change("vm", cluster::Change::CLOSE, migration::destination_cordoned("b"));

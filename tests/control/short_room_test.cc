@@ -116,7 +116,8 @@ TEST_F(ShortRoomTest, AtItsTimeLimitItListsAVmThatMayYetArrive) {
   add_vm("vm", "from");
   migrate("vm", "destination: 'a'");
   arm("vm");
-  const std::string name = start_drain(kOld + "limits { time_limit_ms: 2000 }");
+  const auto started = call(&Api::start_drain, kOld + "limits { time_limit_ms: 2000 }");
+  const std::string name{started.status().GetPayload(kPending).value()};
   wait(6s);
   ASSERT_EQ(drain(name).state(), v1::Drain::INCOMPLETE);
   EXPECT_EQ(drain(name).blockers().at(0).vm(), "vm");

@@ -42,10 +42,10 @@ std::string awaited_to_stop(const Migration& migration, const Fleet& fleet) {
     const bool may_act = may_hand_over(vm->record) && vm->record.attempt().state() != Attempt::ASKED;
     return may_act ? for_its_hosts(*vm, fleet) : "";
   }
+  if (migration.stored().state() == v1::Migration::CLEANING_UP) return "";
   // If the VM has moved after all, the answer must show that.
   const bool has_arrived = vm->record.owner() == migration.stored().destination();
-  const bool has_stopped = migration.record.cancel() || migration.stored().state() == v1::Migration::CLEANING_UP;
-  return has_stopped && !has_arrived ? "" : for_the_planner(migration.name);
+  return migration.record.cancel() && !has_arrived ? "" : for_the_planner(migration.name);
 }
 
 std::string awaited_to_tighten(const Vm& vm, const Fleet& fleet) {
