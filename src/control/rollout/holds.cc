@@ -102,18 +102,35 @@ std::optional<store::Transaction> plan_hold(const std::string& name, const clust
   return plan_cordon(name, hold, context);
 }
 
+bool may_be_at_work(const Rollout& rollout, const Host& host) {
+  return !rollout.is_over() || !rollout.step(host.name).record.lease().empty();
+}
+
+// A host keeps one hold, and may still have the cordons of rollouts in which it failed. Only one can be at work on it.
+const Rollout* holder_of(const Host& host, const Fleet& fleet) {
+  const Rollout* latest = nullptr;
+  for (const auto& [name, rollout] : fleet.rollouts()) {
+    const cluster::RolloutStepRecord& step = rollout.step(host.name).record;
+    // It has the hold from when it is empty, since a worker may then take it while it hears nothing.
+    if (!has_cordon(host, step.drain()) || (step.lease().empty() && host.owned > 0)) continue;
+    if (may_be_at_work(rollout, host)) return &rollout;
+    if (!latest || rollout.record.started_at() > latest->record.started_at()) latest = &rollout;
+  }
+  return latest;
+}
+
 }  // namespace
 
 std::string rollout_hold_of(const Host& host, const Fleet& fleet) {
   if (!host.cordoned()) return "";
-  for (const auto& [name, rollout] : fleet.rollouts()) {
-    const cluster::RolloutStepRecord& step = rollout.step(host.name).record;
-    if (!has_cordon(host, step.drain())) continue;
-    // It has the hold from when it is empty, since a worker may then take it while it hears nothing.
-    if (step.lease().empty() && host.owned > 0) return "";
+  // A bare cordon must outlast the next restore too.
+  const Cordon* bare = bare_hold_on(host);
+  const Rollout* rollout = holder_of(host, fleet);
+  if (rollout && (!bare || may_be_at_work(*rollout, host))) {
+    const cluster::RolloutStepRecord& step = rollout->step(host.name).record;
     cluster::RolloutHold hold;
-    hold.set_rollout(name);
-    hold.set_started_at(rollout.record.started_at());
+    hold.set_rollout(rollout->name);
+    hold.set_started_at(rollout->record.started_at());
     hold.set_cordon(step.drain());
     hold.set_worker(step.state() == RolloutHost::FAILED && step.worker().empty() ? "operator" : step.worker());
     hold.set_lease(step.lease());
@@ -122,8 +139,6 @@ std::string rollout_hold_of(const Host& host, const Fleet& fleet) {
     hold.set_retries(step.retries());
     return hold.SerializeAsString();
   }
-  // A bare cordon must outlast the next restore too.
-  const Cordon* bare = bare_hold_on(host);
   if (!bare) return "";
   cluster::RolloutHold hold;
   hold.set_rollout(bare->stored().owner().substr(kRolloutOwner.size()));
