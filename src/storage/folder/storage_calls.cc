@@ -54,7 +54,10 @@ std::string check_folder(const Folder& folder, const Request& request) {
   // A draft's name is on no other storage.
   if (request.kind == DiskCall::kStoragePublish || request.kind == DiskCall::kStorageDiscard) return "";
   if (request.kind == DiskCall::kStorageRead && request.path == kClusterIdFile) return "";
-  const bool is_exempt = request.path == kStorageIdFile || request.kind == DiskCall::kStorageExamineMount;
+  // Whether a folder has been used decides which id it is given.
+  const bool is_for_a_folder = request.kind == DiskCall::kStorageLookFor && !request.path.has_filename();
+  const bool is_exempt =
+      request.path == kStorageIdFile || is_for_a_folder || request.kind == DiskCall::kStorageExamineMount;
   if (request.storage_id.empty() || is_exempt) {
     folder.require(request.cluster);
     return "";

@@ -177,6 +177,30 @@ TEST_F(FolderStorageTest, AnotherStorageOfTheClusterIsNeitherReadNorWritten) {
   EXPECT_EQ(read_newest("vms/db").status, kAbsent);
 }
 
+TEST_F(FolderStorageTest, SaysWhetherAFolderWithNoIdHasBeenUsed) {
+  const auto look = std::bind_front(&Storage::look_for, &storage_, "hosts/");
+  storage_.expect("first", /*sound=*/true, [] {});
+  EXPECT_EQ(await(look).status, kAbsent);
+  fs::create_directory(root_ / "hosts");
+  EXPECT_EQ(await(look).status, kOk);
+}
+
+TEST_F(FolderStorageTest, NoCallLeadsToAClaimOnAFolderThatLacksTheRegistration) {
+  create(kStorageIdFile, "first");
+  int changes = 0;
+  storage_.expect("first", /*sound=*/true, [&] { ++changes; });
+  storage_.expect_file("hosts/a/2");
+  const auto statuses = [&] {
+    return std::vector{await(std::bind_front(&Storage::read_newest_claim, &storage_, "vms/db", 0)).status,
+                       await(std::bind_front(&Storage::write_draft, &storage_, "vms/db/.draft-1", "", 0)).status,
+                       await(std::bind_front(&Storage::create_claim, &storage_, "vms/db/1", "")).status};
+  };
+  EXPECT_EQ(statuses(), (std::vector{kFailed, kFailed, kFailed}));
+  EXPECT_EQ(changes, 3);
+  create("hosts/a/2");
+  EXPECT_EQ(statuses(), (std::vector{kAbsent, kOk, kOk}));
+}
+
 TEST_F(FolderStorageTest, ADraftIsPublishedUnlessTheNameIsTaken) {
   const auto draft_and_publish = [&](const std::string& content) {
     const std::string draft = "vms/db/.draft-" + content;
