@@ -16,6 +16,7 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [what-a-guest-needs-of-its-network](what-a-guest-needs-of-its-network.md): MTUs and offloads as levels that placement compares, and taps that stay on their bridge
 - [refusals-that-name-their-cause](refusals-that-name-their-cause.md): agents that were turned away in silence, and lists and labels as people save them
 - [which-storage](which-storage.md): an id for each storage, when a host may change it, and a mark that an old copy lacks
+- [each-guests-own-mark](each-guests-own-mark.md): a mark for each guest, so that it boots from no copy that lacks its writes
 - [trusting-a-mount](trusting-a-mount.md): which mounts are refused, which are made safe, and a dead host's locks
 - [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, one timing for each host, 27 requests a move, and one call at a time
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
