@@ -44,7 +44,8 @@ absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name, con
 
 absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmRequest& request) {
   const Fleet& fleet = parts.context.fleet;
-  const Wish wish{.need = Need::to_boot(request.spec()), .rivals = {request.name(), request.policy(), fleet}};
+  Wish wish{.need = Need::to_boot(request.spec()), .rivals = {request.name(), request.policy(), fleet}};
+  wish.need.requirements.storage = request.storage();
   if (!request.host().empty()) return usable_host(request.host(), wish, fleet, parts.placement);
   const Placement::Choice choice = parts.placement.choose(wish);
   if (choice.host) return choice.host;
@@ -236,6 +237,7 @@ void Api::create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1:
   absl::Status status = validate_name("VM", request.name());
   status.Update(validate(request.spec(), parts_.context.options));
   status.Update(validate(request.policy()));
+  if (!request.storage().empty()) status.Update(validate_name("storage", request.storage()));
   if (!status.ok()) return reply(status);
   // A group's hosts may have changed by the time of a repeat, so the one chosen is no part of what its key stands for.
   v1::CreateVmRequest asked = request;
