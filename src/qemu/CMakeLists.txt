@@ -6,10 +6,12 @@ baton_library(baton_qemu_settings
 
 # An agent asks QEMU what it can do.
 pkg_check_modules(MNL REQUIRED IMPORTED_TARGET GLOBAL libmnl)
+pkg_check_modules(LZMA REQUIRED IMPORTED_TARGET GLOBAL liblzma)
 baton_library(baton_qemu_probe
   SOURCES process/confinement.cc machine/image_file.cc process/launch.cc machine/monitor.cc
           disk/formats.cc machine/probe.cc network/links.cc process/diverted_syncs.cc process/tool.cc
-  USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json PkgConfig::MNL)
+          hardware/firmware.cc
+  USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json PkgConfig::LZMA PkgConfig::MNL)
 
 # An agent finds its host's real devices, and each guest's process takes some.
 baton_library(baton_vfio

@@ -7,6 +7,7 @@
 #include "base/descriptor.h"
 #include "base/system_error.h"
 #include "qemu/disk/formats.h"
+#include "qemu/hardware/firmware.h"
 
 namespace baton::qemu {
 namespace {
@@ -114,6 +115,9 @@ Images::Images(fs::path folder, const VmName& vm, const v1::QemuSettings& settin
     } else if (const std::string conflict = users_.conflict_over(image); !conflict.empty()) {
       throw std::runtime_error(conflict);
     }
+    // The variables follow the firmware. A guest that runs with the wrong ones may still move.
+    if (image.use == ImageUse::kFirmware && !incoming)
+      require_fitting_firmware(settings.uefi(), image.boot_file->copy(), rest[1].first_size);
     const bool is_data = image.use == ImageUse::kReadOnlyDisk && &image != &files_->front();
     if (image.is_disk()) check_format(image, base_of(rest), canonical_folder, users_, incoming, is_data);
   }
