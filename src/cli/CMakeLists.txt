@@ -15,7 +15,7 @@ target_link_libraries(baton_cli PRIVATE tomlplusplus::tomlplusplus)
 find_package(pugixml REQUIRED)
 baton_library(baton_libvirt
   SOURCES libvirt/disks.cc libvirt/domain.cc libvirt/files.cc libvirt/machine.cc libvirt/nics.cc libvirt/users.cc
-          libvirt/xml.cc
+          libvirt/pci.cc libvirt/xml.cc
   USES baton_qemu_probe absl::strings pugixml::pugixml)
 
 baton_program(baton
@@ -26,6 +26,7 @@ baton_program(baton
           commands/label_command.cc commands/revocation_commands.cc commands/storage_commands.cc commands/vm_commands.cc
           fencing/commands.cc fencing/events_command.cc fencing/restart_command.cc
           commands/real_guests/commands.cc commands/real_guests/import_command.cc local/real_guest_flags.cc
+          commands/real_guests/import_storage.cc
           commands/policy_commands.cc rollouts/commands.cc rollouts/worker.cc
           commands/zone/commands.cc commands/zone/drains.cc commands/zone/parts.cc commands/zone/routing.cc
           rollouts/across_cells.cc rollouts/crew.cc

@@ -9,7 +9,7 @@
 #include <random>
 #include <thread>
 
-#include "cli/error.h"
+#include "cli/refusal.h"
 #include "control/requests/recency.h"
 #include "security/grpc.h"
 #include "security/grpc_clock.h"
@@ -201,7 +201,7 @@ void Client::retry(const Attempt& attempt) {
 
     const Exit exit = exit_for(status.error_code());
     const std::optional<Duration> hint = pushback(context);
-    if (exit != Exit::kUnreachable && !hint) throw Error(exit, status.error_message());
+    if (exit != Exit::kUnreachable && !hint) throw Refusal(exit, status.error_message());
     if (exit == Exit::kUnreachable && !certificate_problem_.empty()) throw Error(exit, certificate_problem_);
     dial((current_ + 1) % controllers_.size());
     const bool round_over = tries % controllers_.size() == 0;
@@ -351,7 +351,11 @@ void Client::watch(const v1::MigrationFilter& filter, const std::function<void(c
     probe.set_strict(false);
     grpc::ClientContext context;
     const auto stream = stub_->WatchMigrations(&context, filter);
-    for (v1::Migration migration; stream->Read(&migration); refusals = 0) on_change(migration);
+    for (v1::Migration migration; stream->Read(&migration); refusals = 0) {
+      // A stream brings no token, and the file's is from before what is about to be shown.
+      if (token_file_) token_file_->update({}, std::nullopt);
+      on_change(migration);
+    }
     const grpc::Status status = stream->Finish();
     if (read_replaced_certificates()) {
       dial(current_);

@@ -1,6 +1,7 @@
 // A domain's disks, in the order in which the guest finds them.
 #include <fmt/core.h>
 
+#include "cli/libvirt/pci.h"
 #include "cli/libvirt/reading.h"
 #include "qemu/settings/images.h"
 
@@ -24,10 +25,11 @@ bool is_virtio(Element disk) {
 
 // The guest never sees a target. It names virtio disks in the order of their PCI addresses, and libvirt gives a new
 // disk the address of one that was detached. Where the XML lacks some addresses, libvirt assigns them in its own order.
-void put_in_guests_order(std::vector<Element>& disks) {
-  const auto address_of = [](Element disk) {
+void put_in_guests_order(Element domain, std::vector<Element>& disks) {
+  const auto address_of = [&](Element disk) {
     const Element address = disk.child("address");
-    return std::tuple(address.attribute("bus").as_uint(), address.attribute("slot").as_uint(),
+    const unsigned index = address.attribute("bus").as_uint();
+    return std::tuple(guests_bus_number(domain, index).value_or(index), address.attribute("slot").as_uint(),
                       address.attribute("function").as_uint());
   };
   std::vector<Element> sorted = disks;
@@ -39,21 +41,39 @@ void put_in_guests_order(std::vector<Element>& disks) {
   }
 }
 
-// Of `disks`, which are in libvirt's order and not empty.
-Element boot_disk_of(Reading& reading, const std::vector<Element>& disks) {
-  const bool cdrom_first = Xml::has(reading.xml.root(), "os/boot[1]/@dev = 'cdrom'");
-  return std::ranges::min(disks, {}, [&](Element disk) {
-    return std::pair(disk.child("boot").attribute("order").as_uint(UINT_MAX),
-                     Xml::has(disk, "@device='cdrom'") != cdrom_first);
-  });
+// A disk that the firmware tries, and the <boot> that says so.
+struct BootEntry {
+  Element disk;
+  Element boot;
+};
+
+// Of `disks`, which are in libvirt's order.
+std::vector<BootEntry> boot_order_of(Element domain, const std::vector<Element>& disks) {
+  std::vector<BootEntry> entries;
+  for (const Element disk : disks) {
+    if (Xml::has(disk, "boot/@order")) entries.push_back({disk, disk.child("boot")});
+  }
+  std::ranges::stable_sort(entries, {}, [](const BootEntry& entry) { return entry.boot.attribute("order").as_uint(); });
+  for (const Element boot : Xml::all(domain, "os/boot[@dev='hd' or @dev='cdrom']")) {
+    const auto disk = std::ranges::find_if(disks, [&](Element each) {
+      return Xml::has(each, "@device='cdrom'") == Xml::has(boot, "@dev='cdrom'") &&
+             std::ranges::count(entries, each, &BootEntry::disk) == 0;
+    });
+    if (disk != disks.end()) entries.push_back({*disk, boot});
+  }
+  return entries;
 }
 
-// Baton boots from the first.
+// Baton tries them in their order.
 void put_in_order(Reading& reading, std::vector<Element>& disks) {
-  reading.xml.take_all(reading.xml.root(), "os/boot/@dev[.='hd' or .='cdrom'] | devices/disk/boot/@order");
+  const Element root = reading.xml.root();
+  reading.xml.take_all(root, "os/boot/@dev[.='hd' or .='cdrom'] | devices/disk/boot/@order");
   if (disks.empty()) return;
-  const Element boot_disk = boot_disk_of(reading, disks);
-  put_in_guests_order(disks);
+  const std::vector<BootEntry> boot_order = boot_order_of(root, disks);
+  const Element boot_disk =
+      !boot_order.empty() ? boot_order.front().disk
+                          : std::ranges::min(disks, {}, [](Element disk) { return Xml::has(disk, "@device='cdrom'"); });
+  put_in_guests_order(root, disks);
   const auto first = std::ranges::find(disks, boot_disk);
   const auto is_named_alike = [&](Element disk) {
     return is_virtio(disk) == is_virtio(*first) &&
@@ -62,6 +82,10 @@ void put_in_order(Reading& reading, std::vector<Element>& disks) {
   if (std::any_of(disks.begin(), first, is_named_alike))
     reading.lose(first->child("target"), "the disk that the guest boots from becomes its first, so their names change");
   std::rotate(disks.begin(), first, first + 1);
+  const auto [entry, disk] = std::ranges::mismatch(boot_order, disks, {}, &BootEntry::disk);
+  if (entry == boot_order.end()) return;
+  reading.lose(entry->boot, fmt::format("if the disks before it do not boot, the guest tries {}, and not {}",
+                                        Xml::peek(*disk, "target/@dev"), Xml::peek(entry->disk, "target/@dev")));
 }
 
 bool can_be_carried(Reading& reading, Element disk) {
@@ -119,7 +143,9 @@ void read_disk(Reading& reading, Element element) {
 
 void read_disks(Reading& reading) {
   const Element root = reading.xml.root();
-  const std::string is_empty_drive = "(@device='cdrom' and not(source/@*[name() != 'index'])) or @device='floppy'";
+  const std::string is_empty_drive =
+      "(@device='cdrom' and not(source/@*[name() != 'index' and name() != 'startupPolicy' and . != ''])) or "
+      "@device='floppy'";
   reading.lose(root, "devices/disk[" + is_empty_drive + "]", "the guest has no floppy, and no drive that is empty");
   std::vector<Element> disks = in_libvirts_order(Xml::all(root, "devices/disk[not(" + is_empty_drive + ")]"));
   std::erase_if(disks, [&](Element disk) {

@@ -28,10 +28,10 @@ constexpr const char* kNoLoss[] = {
     "devices/video[model/@type='none']",
     "devices/watchdog[@model='itco' and @action='reset']",
     "devices/panic[@model='isa']",
-    "devices/serial[@type='pty' or @type='file'][not(target/@port != 0 or target/@type != 'isa-serial')]",
-    "devices/console[@type='pty' or @type='file'][not(target/@port != 0 or target/@type != 'serial')]",
+    "devices/serial[@type='pty' and not(log)][not(target/@port != 0 or target/@type != 'isa-serial')]",
+    "devices/console[@type='pty' and not(log)][not(target/@port != 0 or target/@type != 'serial')]",
     "devices/controller[@type='scsi' and @model='virtio-scsi']/@*",
-    "devices/memballoon[@model='virtio' or @model='none']/@*[name()='model' or name()='freePageReporting']",
+    "devices/memballoon[@model='virtio']/@*[name()='model' or (name()='freePageReporting' and .='on')]",
     "devices/rng[@model='virtio']/@model | devices/rng[@model='virtio']/backend[@model='random']",
     "devices/*[self::disk or self::interface]/alias | devices/disk/address[@type='drive']",
     "devices/*[self::controller[@model='virtio-scsi'] or self::memballoon or self::rng]/alias",
@@ -54,6 +54,10 @@ constexpr std::pair<const char*, const char*> kLosses[] = {
     {"devices/interface/mtu", "the tap has its bridge's MTU; set the same in the guest"},
     {"devices/interface/virtualport/parameters", "a controller such as OVN or Neutron will not know this port"},
     {"devices/memballoon/stats", "Baton reads no statistics from the guest"},
+    {"devices/memballoon[@model='none'] | devices/memballoon/@freePageReporting",
+     "the guest gets a balloon, through which it gives back the memory that it frees"},
+    {"devices/*[self::serial or self::console][@type='file' or log]",
+     "what the guest writes to its serial port goes to `baton vm console`, and not to this file"},
     {"memoryBacking | numatune | cpu/numa | vcpu/@cpuset", "Baton neither reserves huge pages nor pins a guest"},
     {"cpu/topology", "the vCPUs become cores of one socket"},
     {"clock/@offset", "the guest's hardware clock is in UTC"},
@@ -92,7 +96,7 @@ bool Reading::refuse(Element from, const std::string& path, const std::string& a
 Domain read_domain(Xml& xml, const Choices& choices) {
   Reading reading{xml, {.name = xml.take(xml.root(), "name")}};
   reading.domain.spec.set_backend(hypervisor::kQemuBackend);
-  read_machine(reading);
+  read_machine(reading, choices);
   read_disks(reading);
   read_nics(reading, choices);
   for (const char* path : kNoLoss) xml.take_all(xml.root(), path);

@@ -44,6 +44,8 @@ struct Choices {
   std::map<std::string, v1::QemuNic> networks;
   // libvirt gives a NIC vhost under KVM wherever it can.
   bool hosts_have_vhost = false;
+  // Of those that may get the guest.
+  bool a_host_emulates = false;
 };
 
 // Throws an Error if a value makes no sense.

@@ -13,6 +13,7 @@
 #include "cli/error.h"
 #include "cli/libvirt/users.h"
 #include "qemu/disk/formats.h"
+#include "qemu/hardware/firmware.h"
 #include "qemu/process/tool.h"
 
 namespace baton::cli::libvirt {
@@ -23,6 +24,7 @@ using How = Files::Step::How;
 
 // For base images and firmware, of which many domains have the same. No VM's name begins so.
 const fs::path kSharedFolder = "@imported";
+constexpr std::string_view kPartSuffix = ".part";
 constexpr size_t kLongestChain = 64;
 
 [[noreturn]] void refuse(const fs::path& file, std::string_view why) {
@@ -33,11 +35,15 @@ bool is_taken(const fs::path& path) {
   return fs::exists(fs::symlink_status(path));
 }
 
-bool have_same_content(const fs::path& one, const fs::path& other) try {
-  qemu::run_tool({"cmp", "--silent", one, other});
+bool succeeds(const std::vector<std::string>& command) try {
+  qemu::run_tool(command);
   return true;
 } catch (const std::runtime_error&) {
   return false;
+}
+
+bool have_same_content(const fs::path& one, const fs::path& other) {
+  return succeeds({"cmp", "--silent", one, other});
 }
 
 // Baton tells an image's format by its name, which may have no comma or space and no leading dot.
@@ -77,9 +83,46 @@ void sync(const fs::path& path) {
     throw_system_error("cannot sync " + path.string());
 }
 
+// Those of imports that were killed. One that is under way has its own reserved.
+void remove_abandoned_parts(const fs::path& folder) {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
+    const fs::path& path = entry.path();
+    if (!path.filename().native().starts_with('.') || path.extension() != kPartSuffix) continue;
+    if (const Descriptor part = reserve_for_import(path); part && !is_reserved_by_another(part))
+      fs::remove(path, ignored);
+  }
+}
+
+// A file that is being copied, under a name that no other has.
+class PartialCopy {
+ public:
+  explicit PartialCopy(const fs::path& whole) {
+    std::string name = whole.parent_path() / fmt::format(".import-XXXXXX{}", kPartSuffix);
+    if (!Descriptor{::mkostemps(name.data(), kPartSuffix.size(), O_CLOEXEC)})
+      throw_system_error("cannot create a file in " + whole.parent_path().string());
+    path_ = name;
+    reservation_ = reserve_for_import(path_);
+  }
+  PartialCopy(const PartialCopy&) = delete;
+  PartialCopy& operator=(const PartialCopy&) = delete;
+  ~PartialCopy() {
+    // NFS renames a file that is removed while it is open.
+    reservation_ = {};
+    ::unlink(path_.c_str());
+  }
+
+  const fs::path& path() const { return path_; }
+
+ private:
+  fs::path path_;
+  Descriptor reservation_;
+};
+
 }  // namespace
 
-Files::Files(const fs::path& folder, Domain& domain) : folder_(fs::canonical(folder)), vm_(domain.name) {
+Files::Files(const fs::path& folder, Domain& domain, FindVm find_vm)
+    : folder_(fs::canonical(folder)), vm_(domain.name), find_vm_(std::move(find_vm)) {
   v1::QemuSettings& settings = *domain.spec.mutable_qemu();
   for (v1::QemuDisk& disk : *settings.mutable_disks()) add_disk(disk, domain.disk_files.at(disk.image()));
   const auto add = [&](std::string& path, Use use, bool may_stay = true) {
@@ -89,6 +132,7 @@ Files::Files(const fs::path& folder, Domain& domain) : folder_(fs::canonical(fol
   add(*settings.mutable_initrd(), Use::kRead);
   if (!settings.has_uefi()) return;
   add(*settings.mutable_uefi()->mutable_firmware(), Use::kShared);
+  const int firmware = locks_.back().get();
   std::string& variables = *settings.mutable_uefi()->mutable_variables();
   const bool has_never_run = !is_taken(variables) && !domain.variables_template.empty();
   if (has_never_run) {
@@ -97,7 +141,13 @@ Files::Files(const fs::path& folder, Domain& domain) : folder_(fs::canonical(fol
         {domain.variables, variables + " is not on this machine, so the guest gets UEFI's default variables"});
     variables = domain.variables_template;
   }
+  const fs::path original = variables;
   add(variables, has_never_run ? Use::kRead : Use::kWritten, /*may_stay=*/!has_never_run);
+  try {
+    qemu::require_fitting_firmware(settings.uefi(), firmware, fs::file_size(original));
+  } catch (const std::runtime_error& error) {
+    throw Error(Exit::kRefused, error.what());
+  }
 }
 
 bool Files::is_inside(const fs::path& path) const {
@@ -127,7 +177,11 @@ void Files::add_disk(v1::QemuDisk& disk, const DiskFile& file) {
     if (!base) break;
     if (chain.size() == kLongestChain) refuse(disk.image(), "has a chain of backing files that does not end");
     opened = opened.parent_path() / base->name;
-    chain.push_back({hold(opened, Use::kRead), base->format == "qcow2", fs::is_symlink(opened)});
+    const fs::path found = hold(opened, Use::kRead);
+    // A host follows no link in that name, and takes a path outside the folder for where the base once was.
+    const fs::path named = (chain.back().path.parent_path() / base->name).lexically_normal();
+    const bool was_elsewhere = fs::path(base->name).is_absolute() && !is_inside(named) && !fs::is_symlink(opened);
+    chain.push_back({found, base->format == "qcow2", named != found && !was_elsewhere});
   }
   const auto bases = std::span(chain).subspan(1);
   const auto is_stated = [](const std::string& stated, const Source& base) {
@@ -171,33 +225,60 @@ std::string Files::place(const Source& source, Use use, bool may_stay, const std
       step.name = name_for(fs::path(vm_) / (prefix + source.path.filename().string()), source.is_qcow2);
     }
   }
-  if (step.how != How::kInPlace && is_taken(folder_ / step.name))
-    refuse(folder_ / step.name, "exists already, and may be another VM's; remove it, or choose another --name");
+  if (step.how != How::kInPlace && is_taken(folder_ / step.name)) take_earlier_copy(step);
   return steps_.emplace_back(std::move(step)).name;
+}
+
+// An import that got no answer has left its copies, and its repeat uses them. Anything else of that name is in the way.
+void Files::take_earlier_copy(Step& step) {
+  const fs::path path = folder_ / step.name;
+  // In this order, since an import lets go of its copies only once its VM has them.
+  Descriptor copy = reserve_for_import(path);
+  if (copy && is_reserved_by_another(copy)) refuse(path, "is being imported by another command; choose another --name");
+  if (const std::string vm = find_vm_(path); !vm.empty())
+    refuse(path, fmt::format("exists already, and VM {} has it; choose another --name", vm));
+  if (step.how != How::kCopy || !copy || !is_copy_for(step, copy))
+    refuse(path, "exists already, though no VM has it; move it away, or choose another --name");
+  step.how = How::kInPlace;
+  reserved_.push_back(std::move(copy));
+}
+
+bool Files::is_copy_for(const Step& step, const Descriptor& copy) const {
+  const fs::path path = folder_ / step.name;
+  // The guest would otherwise write to the original, or to a file that has other uses.
+  if (!fs::is_regular_file(fs::symlink_status(path)) || fs::equivalent(path, step.from)) return false;
+  if (step.base.empty()) return have_same_content(step.from, path);
+  const std::optional<qemu::BackingFile> base = backing_file_of(copy, path);
+  return base && base->name == base_in_header(step) &&
+         succeeds({"qemu-img", "compare", "-s", "-f", "qcow2", "-F", "qcow2", step.from, path});
+}
+
+std::string Files::base_in_header(const Step& step) const {
+  return (folder_ / step.base).lexically_relative((folder_ / step.name).parent_path());
 }
 
 // Under its name, a copy is whole and on the storage.
 void Files::copy(const Step& step) {
   const fs::path path = folder_ / step.name;
-  const fs::path partial = path.parent_path() / fmt::format(".{}.{}.part", path.filename().string(), vm_);
-  made_.push_back(partial);
-  fs::remove(partial);
-  qemu::run_tool({"install", "--mode=600", "/dev/null", partial});
-  qemu::run_tool({"cp", "--sparse=always", "--reflink=auto", step.from, partial});
+  remove_abandoned_parts(path.parent_path());
+  const PartialCopy partial(path);
+  qemu::run_tool({"cp", "--sparse=always", "--reflink=auto", step.from, partial.path()});
   if (!step.base.empty()) {
     qemu::run_tool({"qemu-img", "rebase", "-u", "-f", "qcow2", "-F", step.base.ends_with(".qcow2") ? "qcow2" : "raw",
-                    "-b", (folder_ / step.base).lexically_relative(path.parent_path()), partial});
+                    "-b", base_in_header(step), partial.path()});
   }
-  make_like(partial, folder_);
-  sync(partial);
+  make_like(partial.path(), folder_);
+  sync(partial.path());
   std::error_code error;
-  fs::create_hard_link(partial, path, error);
+  fs::create_hard_link(partial.path(), path, error);
   // Another import may have brought the same base meanwhile.
   const bool is_shared = fs::path(step.name).parent_path() == kSharedFolder;
-  if (error && !(is_shared && have_same_content(partial, path)))
-    throw_system_error("cannot create " + path.string(), error.value());
-  if (!is_shared) made_.push_back(path);
-  fs::remove(partial);
+  if (error && is_shared && have_same_content(partial.path(), path)) return;
+  if (error == std::errc::file_exists) refuse(path, "was made by another command meanwhile; look, and try again");
+  if (error) throw_system_error("cannot create " + path.string(), error.value());
+  if (is_shared) return;
+  made_.push_back(path);
+  reserved_.push_back(reserve_for_import(path));
 }
 
 void Files::bring_in() {
@@ -217,9 +298,24 @@ void Files::bring_in() {
   locks_.clear();
 }
 
-void Files::undo() {
-  std::error_code ignored;
-  for (const fs::path& path : std::exchange(made_, {})) fs::remove(path, ignored);
+void Files::undo() try {
+  for (const fs::path& path : std::exchange(made_, {})) {
+    if (find_vm_(path).empty()) fs::remove(path);
+  }
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "baton: the copies in {} are kept: {}\n", (folder_ / vm_).string(), error.what());
+}
+
+void take_image_names(v1::QemuSettings& settings, const v1::QemuSettings& imported) {
+  for (int index = 0; index < std::min(settings.disks_size(), imported.disks_size()); ++index) {
+    settings.mutable_disks(index)->set_image(imported.disks(index).image());
+    *settings.mutable_disks(index)->mutable_bases() = imported.disks(index).bases();
+  }
+  settings.set_kernel(imported.kernel());
+  settings.set_initrd(imported.initrd());
+  if (!settings.has_uefi()) return;
+  settings.mutable_uefi()->set_firmware(imported.uefi().firmware());
+  settings.mutable_uefi()->set_variables(imported.uefi().variables());
 }
 
 }  // namespace baton::cli::libvirt

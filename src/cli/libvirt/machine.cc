@@ -1,6 +1,9 @@
 // A domain's memory, processors, firmware and identity.
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 #include <fmt/core.h>
+
+#include <array>
 
 #include "base/units.h"
 #include "cli/error.h"
@@ -9,6 +12,10 @@
 
 namespace baton::cli::libvirt {
 namespace {
+
+// libvirt knows them, and leaves them out of QEMU's command line.
+constexpr auto kFlagsThatQemuLacks =
+    std::to_array<std::string_view>({"cmt", "mbm_local", "mbm_total", "ospke", "osxsave", "pconfig"});
 
 // In libvirt, "K" and "KiB" are 1,024 bytes, and "KB" is 1,000.
 uint64_t take_size(Reading& reading, const std::string& path) {
@@ -47,11 +54,14 @@ void read_cpu(Reading& reading) {
   xml.take_all(cpu, "topology[not(@*[name() != 'cores'] != 1)]");
   const bool follows_host = Xml::has(cpu, "@mode[. != 'custom']");
   reading.lose(cpu, "@mode", "the guest gets the best CPU model that all of its pool's hosts have");
-  const std::string model = xml.take(cpu, "model");
+  // Hosts offer a model's first version under its plain name.
+  const std::string model{absl::StripSuffix(xml.take(cpu, "model"), "-v1")};
   settings.set_cpu_model(follows_host ? qemu::kBestCpuModel : model.empty() ? qemu::kDefaultCpuModel : model);
   for (const Element feature : Xml::all(cpu, "feature[@name and not(@policy='optional')]")) {
     const std::string policy = xml.take(feature, "@policy");
-    settings.add_cpu_flags((policy == "disable" || policy == "forbid" ? "-" : "+") + xml.take(feature, "@name"));
+    const std::string name = xml.take(feature, "@name");
+    if (std::ranges::count(kFlagsThatQemuLacks, name) > 0) continue;
+    settings.add_cpu_flags((policy == "disable" || policy == "forbid" ? "-" : "+") + name);
   }
 }
 
@@ -92,7 +102,7 @@ void read_identity(Reading& reading) {
 
 }  // namespace
 
-void read_machine(Reading& reading) {
+void read_machine(Reading& reading, const Choices& choices) {
   Xml& xml = reading.xml;
   const Element os = xml.root().child("os");
   reading.refuse(
@@ -101,6 +111,11 @@ void read_machine(Reading& reading) {
       "Baton runs only QEMU's x86 guests");
   reading.refuse(xml.root(), "launchSecurity", "Baton cannot keep a guest's memory from its host");
   xml.take(os, "type");
+  if (choices.a_host_emulates) {
+    reading.lose(
+        xml.root(), "@type[.='kvm']",
+        "a host that may get the guest has no KVM, and would emulate it; see 'baton host show', and give --on");
+  }
   xml.take_all(xml.root(), "@type | os/type/@arch");
   xml.take_all(os, fmt::format("type/@machine[.='q35' or .='{}']", qemu::kDefaultMachineType));
   reading.lose(os, "type/@machine", fmt::format("the machine becomes a {}", qemu::kDefaultMachineType));

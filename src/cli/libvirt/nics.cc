@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "cli/error.h"
+#include "cli/libvirt/pci.h"
 #include "cli/libvirt/reading.h"
 
 namespace baton::cli::libvirt {
@@ -28,9 +29,10 @@ void read_vlans(Reading& reading, Element interface, v1::QemuNic& nic) {
 // Linux names a NIC after its PCI address.
 void read_address(Reading& reading, Element interface, v1::QemuNic& nic) {
   const Element address = interface.child("address");
-  if (Xml::has(reading.xml.root(), "contains(os/type/@machine, 'q35')")) {
-    // Where the XML has none, libvirt gives the NICs the first buses.
-    const uint64_t bus = reading.take_number(address, "@bus").value_or(reading.settings().nics_size());
+  const Element root = reading.xml.root();
+  if (Xml::has(root, "contains(os/type/@machine, 'q35')")) {
+    const uint64_t unsaid = leaves_first_buses_to_nics(root) ? reading.settings().nics_size() : 0;
+    const uint32_t bus = guests_bus_number(root, reading.take_number(address, "@bus").value_or(unsaid)).value_or(0);
     const bool is_alone = reading.take_number(address, "@slot").value_or(0) == 0 &&
                           reading.take_number(address, "@function").value_or(0) == 0;
     if (is_alone && bus <= kLastPciBus) nic.set_pci_bus(bus);

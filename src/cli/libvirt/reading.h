@@ -20,7 +20,7 @@ struct Reading {
   bool refuse(Element from, const std::string& path, const std::string& advice);
 };
 
-void read_machine(Reading& reading);
+void read_machine(Reading& reading, const Choices& choices);
 void read_disks(Reading& reading);
 void read_nics(Reading& reading, const Choices& choices);
 

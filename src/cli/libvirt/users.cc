@@ -20,6 +20,8 @@ namespace fs = std::filesystem;
 // A QEMU holds a shared lock on the first while it writes an image, and on the second while no other may.
 constexpr off_t kByteOfWriters = 101;
 constexpr off_t kByteAgainstWriters = 201;
+// No QEMU looks at this one.
+constexpr off_t kByteOfImports = 0;
 
 // Empty if there is none. Only links are read, since another's file may be on a mount that hangs.
 std::string process_writing(const fs::path& path) {
@@ -50,6 +52,17 @@ Descriptor keep_writers_off(const fs::path& path, bool is_to_be_written) {
   if (is_held && theirs.l_type == F_UNLCK && process.empty()) return file;
   throw Error(Exit::kRefused, fmt::format("{} is in use{}; shut its domain down first", path.string(),
                                           process.empty() ? "" : " by process " + process));
+}
+
+Descriptor reserve_for_import(const fs::path& path) {
+  Descriptor file{::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+  flock ours{.l_type = F_RDLCK, .l_start = kByteOfImports, .l_len = 1};
+  return file && ::fcntl(file.get(), F_OFD_SETLK, &ours) == 0 ? std::move(file) : Descriptor{};
+}
+
+bool is_reserved_by_another(const Descriptor& file) {
+  flock theirs{.l_type = F_WRLCK, .l_start = kByteOfImports, .l_len = 1};
+  return ::fcntl(file.get(), F_OFD_GETLK, &theirs) != 0 || theirs.l_type != F_UNLCK;
 }
 
 }  // namespace baton::cli::libvirt

@@ -339,3 +339,53 @@ def test_uefi_variables_that_are_not_on_this_machine_are_a_loss(site):
     assert "web_VARS.fd is not on this machine" in run(site, text, "--dry-run", status=4).stdout
     (site.old / "web_VARS.fd").write_text("entries")
     run(site, text, "--dry-run")
+
+
+def pci(bus, slot=0, function=0):
+    return f"<address type='pci' bus='{bus:#04x}' slot='{slot:#04x}' function='{function:#x}'/>"
+
+
+def bridges(*each):
+    return "".join(f"<controller type='pci' index='{n}' model='{model}'>{at}</controller>" for n, model, at in each)
+
+
+def test_a_nic_keeps_the_bus_that_the_firmware_numbered_or_else_its_name_is_a_loss(site):
+    def bus_and_losses(devices, address=""):
+        found = plan(site, small(site, devices + interface(address)))
+        return found["spec"]["qemu"]["nics"][0]["pci_bus"], sum("NIC" in each["meaning"] for each in found["losses"])
+
+    port, bridge = "pcie-root-port", "pcie-to-pci-bridge"
+    assert bus_and_losses(bridges((1, port, pci(0, 1)), (2, port, pci(0, 1, 1)), (3, bridge, pci(1))), pci(2)) == (3, 0)
+    assert bus_and_losses(bridges((1, port, pci(0, 2)), (2, port, pci(0, 1))), pci(2)) == (1, 0)
+    assert bus_and_losses(bridges((1, port, ""), (2, port, ""), (3, bridge, "")), pci(2)) == (0, 1)
+    assert bus_and_losses("<watchdog model='i6300esb'/>") == (0, 1)
+
+
+def test_a_later_boot_device_that_the_guest_would_not_try_next_is_a_loss(site):
+    def losses(first, second):
+        cdrom = f"<disk type='file' device='cdrom'><source file='{site.folder}/seed.iso'/><boot order='1'/></disk>"
+        disks = disk(site.folder / "web.qcow2", more=first) + disk(site.folder / "root.qcow2", "vdb", more=second)
+        return [what for what in listed(plan(site, small(site, disks + cdrom))["losses"]) if "boot" in what]
+
+    assert losses("<boot order='2'/>", "") == []
+    assert losses("", "<boot order='2'/>") == ["devices/disk/boot order='2'"]
+
+
+def test_emulation_a_balloon_and_the_end_of_a_serial_log_are_losses(site):
+    for host in ("host-0", "host-1"):
+        site.cluster.set_flag(host, "--qemu", "emulation")
+        site.cluster.restart(host)
+    devices = "<memballoon model='none'/><serial type='pty'><log file='/var/log/web'/></serial>"
+    found = plan(site, small(site, devices).replace("'qemu'", "'kvm'"))
+    assert listed(found["losses"]) == ["@type='kvm'", "devices/memballoon model='none'", "devices/serial type='pty'"]
+
+
+def test_an_empty_drive_a_first_cpu_version_and_a_linked_folder_stop_no_guest(site):
+    (site.images / "v2").mkdir()
+    (site.images / "current").symlink_to("v2")
+    qemu_img("create", "-f", "raw", site.images / "v2/base.raw", "8M")
+    overlay(site.images / "web.qcow2", "current/base.raw")
+    drive = "<disk type='file' device='cdrom'><source file='' startupPolicy='optional'/></disk>"
+    cpu = "<cpu><model>Nehalem-v1</model><feature policy='disable' name='osxsave'/></cpu>"
+    run(site, small(site, disk(site.images / "web.qcow2") + drive, cpu), "--accept-losses")
+    assert Guest.existing(site.cluster, "web").ask("write 1 11") == "ok"

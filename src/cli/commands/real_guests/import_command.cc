@@ -7,8 +7,10 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/policy_flags.h"
+#include "cli/commands/real_guests/import_storage.h"
 #include "cli/libvirt/files.h"
 #include "cli/local/real_guest_flags.h"
+#include "cli/refusal.h"
 #include "hypervisor/backends.h"
 #include "qemu/settings/changes.h"
 #include "qemu/settings/nics.h"
@@ -41,16 +43,6 @@ std::string text_of(const std::string& name) {
     throw Error(Exit::kBadInput, fmt::format("cannot read {}, or it is too large for a domain's XML", name));
   text.resize(file.gcount());
   return text;
-}
-
-std::filesystem::path folder_of_images(const Context& context, const std::string& given) {
-  if (given.empty() && !context.flags.controllers.empty())
-    throw Error(Exit::kBadInput, "give --images: where this machine has the folder \"images\" of the hosts' storage");
-  std::filesystem::path folder =
-      given.empty() ? LocalCluster::open(context.flags.dir).images() : std::filesystem::path(given);
-  if (!std::filesystem::is_directory(folder))
-    throw Error(Exit::kBadInput, "there is no folder of images at " + folder.string());
-  return folder;
 }
 
 std::vector<v1::Host> hosts_of_real_guests(Context& context) {
@@ -98,11 +90,20 @@ View view_of(const Domain& domain, const std::vector<Files::Step>& steps) {
   return {text, json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
 }
 
+// The hosts that may get the VM.
+std::vector<v1::Host> candidates(Context& context, const std::string& chosen, const ImportStorage& storage) {
+  if (chosen.empty()) return storage.hosts;
+  const v1::Host host = context.client().get(&Stub::GetHost, chosen);
+  if (std::ranges::any_of(storage.hosts, [&](const v1::Host& each) { return each.spec().name() == chosen; }))
+    return {host};
+  throw Error(Exit::kRefused, fmt::format("host {} runs no real guests from the storage that has {}; choose another",
+                                          chosen, storage.images.string()));
+}
+
 // The controller would refuse these too, but only once the files had been copied.
-void check_request(Context& context, const v1::CreateVmRequest& request, const std::vector<v1::Host>& hosts) {
-  if (const std::string problem = qemu::problem_with(request.spec()); !problem.empty())
-    throw Error(Exit::kBadInput, problem);
-  std::set<std::string> lacking = qemu::features_needed_by(request.spec());
+void check_spec(const v1::VmSpec& spec, const std::vector<v1::Host>& hosts) {
+  if (const std::string problem = qemu::problem_with(spec); !problem.empty()) throw Error(Exit::kBadInput, problem);
+  std::set<std::string> lacking = qemu::features_needed_by(spec);
   for (const v1::Host& host : hosts) {
     for (const std::string& feature : host.spec().features()) lacking.erase(feature);
   }
@@ -110,14 +111,13 @@ void check_request(Context& context, const v1::CreateVmRequest& request, const s
     throw Error(Exit::kRefused, fmt::format("no host offers [{}]; see 'baton host show', and give --cpu or --network",
                                             fmt::join(lacking, ", ")));
   }
-  try {
-    context.client().get(&Stub::GetVm, request.name());
-  } catch (const Error& error) {
-    if (error.exit() == Exit::kNotFound) return;
-    throw;
-  }
-  throw Error(Exit::kRefused,
-              fmt::format("there is already a VM named {}; choose another with --name", request.name()));
+}
+
+std::optional<v1::Vm> vm_named(Context& context, const std::string& name) try {
+  return context.client().get(&Stub::GetVm, name);
+} catch (const Error& error) {
+  if (error.exit() != Exit::kNotFound) throw;
+  return std::nullopt;
 }
 
 Domain domain_of(const CLI::App& command, const ImportArguments& arguments, const std::vector<v1::Host>& hosts) {
@@ -126,6 +126,10 @@ Domain domain_of(const CLI::App& command, const ImportArguments& arguments, cons
   choices.hosts_have_vhost = !hosts.empty() && std::ranges::all_of(hosts, [](const v1::Host& host) {
     return std::ranges::count(host.spec().features(), qemu::kNicVhost) > 0;
   });
+  choices.a_host_emulates = std::ranges::any_of(hosts, [&chosen = arguments.request.host()](const v1::Host& host) {
+    return (chosen.empty() || chosen == host.spec().name()) &&
+           std::ranges::count(host.spec().features(), qemu::kEmulation) > 0;
+  });
   Domain domain = libvirt::read_domain(xml, choices);
   domain.spec = qemu::with_changes(domain.spec, arguments.request.spec(), fields_given_to(command));
   if (!arguments.request.name().empty()) domain.name = arguments.request.name();
@@ -133,20 +137,46 @@ Domain domain_of(const CLI::App& command, const ImportArguments& arguments, cons
   throw Error(Exit::kBadInput, "a VM's name has up to 63 letters, digits, '-', '_' and '.'; give one with --name");
 }
 
-// Files stay unless the VM is known not to exist.
+v1::CreateVmRequest request_for(const Domain& domain, const ImportStorage& storage, const ImportArguments& arguments) {
+  v1::CreateVmRequest request = arguments.request;
+  request.set_name(domain.name);
+  request.set_storage(storage.id);
+  *request.mutable_spec() = domain.spec;
+  qemu::mark_machine_type(*request.mutable_spec()->mutable_qemu());
+  return request;
+}
+
+// Files stay unless this request can never make a VM.
 void create(Context& context, const v1::CreateVmRequest& request, Files& files) {
-  bool has_asked = false;
   try {
     files.bring_in();
-    has_asked = true;
-    context.client().call(&Stub::CreateVm, request);
-  } catch (const Error& error) {
-    if (error.exit() != Exit::kUnreachable && error.exit() != Exit::kFailed) files.undo();
-    throw;
   } catch (const std::exception&) {
-    if (!has_asked) files.undo();
+    files.undo();
     throw;
   }
+  try {
+    context.client().call(&Stub::CreateVm, request);
+  } catch (const Refusal& refusal) {
+    if (refusal.exit() != Exit::kFailed) files.undo();
+    throw;
+  }
+}
+
+void show_imported(Context& context, const v1::CreateVmRequest& request, const ImportArguments& arguments) {
+  context.say("Keep libvirt from starting the domain again: `virsh undefine --keep-nvram DOMAIN`.\n");
+  show_created(context, {request}, arguments.no_wait);
+}
+
+// The VM's files are its own by now, and are not looked at. Only a repeat of the call that made it succeeds.
+void repeat(Context& context, v1::CreateVmRequest request, const v1::Vm& vm, const ImportArguments& arguments) {
+  if (context.flags.idempotency_key.empty() || arguments.dry_run)
+    throw Error(Exit::kRefused, fmt::format("there is already a VM named {}; choose another with --name", vm.name()));
+  libvirt::take_image_names(*request.mutable_spec()->mutable_qemu(), vm.spec().qemu());
+  request.set_idempotency_key(context.flags.idempotency_key);
+  // So that it makes nothing, should that VM be deleted meanwhile.
+  request.set_etag("none");
+  context.client().call(&Stub::CreateVm, request);
+  show_imported(context, request, arguments);
 }
 
 void import(Context& context, const CLI::App& command, const ImportArguments& arguments) {
@@ -156,11 +186,12 @@ void import(Context& context, const CLI::App& command, const ImportArguments& ar
     context.print(view_of(domain, {}));
     throw Error(Exit::kRefused, fmt::format("{} cannot be imported as it is", domain.name));
   }
-  Files files(folder_of_images(context, arguments.images), domain);
-  v1::CreateVmRequest request = arguments.request;
-  request.set_name(domain.name);
-  *request.mutable_spec() = domain.spec;
-  check_request(context, request, hosts);
+  const ImportStorage storage = ImportStorage::find(context, arguments.images, hosts);
+  if (const std::optional<v1::Vm> vm = vm_named(context, domain.name))
+    return repeat(context, request_for(domain, storage, arguments), *vm, arguments);
+  Files files(storage.images, domain, [&](const auto& file) { return storage.vm_that_has(context.client(), file); });
+  check_spec(domain.spec, candidates(context, arguments.request.host(), storage));
+  v1::CreateVmRequest request = request_for(domain, storage, arguments);
   require_unused_in_other_cells(context, {request});
   const bool is_accepted = domain.losses.empty() || arguments.accepts_losses;
   const View plan = view_of(domain, files.steps());
@@ -170,11 +201,9 @@ void import(Context& context, const CLI::App& command, const ImportArguments& ar
                 fmt::format("nothing was done. To import {} without what is listed, add --accept-losses", domain.name));
   }
   if (arguments.dry_run) return;
-  qemu::mark_machine_type(*request.mutable_spec()->mutable_qemu());
   request = context.dated(request);
   create(context, request, files);
-  context.say("Keep libvirt from starting the domain again: `virsh undefine --keep-nvram DOMAIN`.\n");
-  show_created(context, {request}, arguments.no_wait);
+  show_imported(context, request, arguments);
 }
 
 void add_networks(libvirt::Choices& choices, const std::vector<std::string>& values) {
