@@ -93,6 +93,14 @@ def test_its_history_moves_with_it_and_a_session_outlasts_an_agent_a_controller_
     assert "is not running" in cluster.run("vm", "console", "db", input="", status=4).stderr
 
 
+def test_commands_that_have_one_key_each_type_all_of_their_input(cluster):
+    guest = Guest(cluster, "db")
+    guest.stat()
+    for number in (1, 2):
+        cluster.run("vm", "console", "db", "--idempotency-key", "same", input=f"echo typed $((40 + {number}))\n")
+        eventually(lambda: f"typed {40 + number}".encode() in guest.console_log().read_bytes(), "the guest's answer")
+
+
 def test_only_an_operator_gets_in_and_a_revocation_ends_the_session(cluster, tmp_path):
     Guest(cluster, "db").stat()
     with attached(cluster, tmp_path / "viewer", cluster.viewer) as session:
@@ -127,6 +135,22 @@ def test_a_session_ends_well_if_its_guest_is_deleted_and_another_takes_the_name(
         session.await_text("ready 42")
         session.process.send_signal(signal.SIGSTOP)
         cluster.run("vm", "delete", "db")
+        Guest(cluster, "db").stat()
+        session.process.send_signal(signal.SIGCONT)
+        assert session.process.wait(120) == 0, session.screen()
+
+
+def test_a_session_ends_well_if_its_read_was_refused_as_its_guest_was_being_deleted(cluster, tmp_path):
+    Guest(cluster, "db").stat()
+    with attached(cluster, tmp_path / "session") as session:
+        session.type("echo ready $((6 * 7))\n")
+        session.await_text("ready 42")
+        # So its read is still open when the deletion begins.
+        with cluster.paused(cluster.host_of("db")):
+            session.process.send_signal(signal.SIGSTOP)
+            api = Api(cluster)
+            api.DeleteVm(name="db", etag=api.GetVm(name="db").etag)
+        eventually(lambda: not cluster.listing(), "the deletion")
         Guest(cluster, "db").stat()
         session.process.send_signal(signal.SIGCONT)
         assert session.process.wait(120) == 0, session.screen()

@@ -17,8 +17,21 @@ absl::StatusOr<Calls::Write> plan_opening(const Context& context, const v1::Chan
   return Calls::Write{.names = {vm->name}, .vm_ids = {vm->record.id()}};
 }
 
+// A guest's process remembers how much each session has typed. A caller's key is free again once its receipt has
+// expired or been lost, so the key alone would give a new session an old one's count.
+std::string session_of(const std::string& key, const cluster::Receipt& receipt) {
+  return fmt::format("{}@{}", key, receipt.entry().at());
+}
+
+// A key that a controller has drawn is a session by itself, as is any that an earlier version has answered with.
+const Receipt* receipt_of(const std::string& session, const Fleet& fleet) {
+  const std::string key = session.substr(0, session.rfind('@'));
+  const Receipt* receipt = find(fleet.receipts(), key);
+  return receipt && session_of(key, receipt->record) == session ? receipt : find(fleet.receipts(), session);
+}
+
 absl::StatusOr<const Vm*> vm_of_session(const std::string& session, const Caller& caller, const Fleet& fleet) {
-  const Receipt* receipt = find(fleet.receipts(), session);
+  const Receipt* receipt = receipt_of(session, fleet);
   if (!receipt || receipt->record.entry().call() != kOpenConsole || receipt->record.refusal_code() != 0 ||
       receipt->record.entry().caller() != caller.value) {
     return refused("you have no such session, or it has expired or was lost in a restore; open the console again");
@@ -30,12 +43,16 @@ absl::StatusOr<const Vm*> vm_of_session(const std::string& session, const Caller
 }  // namespace
 
 void Api::open_console(const Caller& caller, v1::ChangeRequest request, Reply<v1::ConsoleSession> reply) {
-  if (request.idempotency_key().empty()) request.set_idempotency_key(fmt::format("{:016x}", parts_.context.new_id()));
-  v1::ConsoleSession session;
-  session.set_id(request.idempotency_key());
+  const bool draws_key = request.idempotency_key().empty();
+  if (draws_key) request.set_idempotency_key(fmt::format("{:016x}", parts_.context.new_id()));
   parts_.calls.change(
       {caller, kOpenConsole, request}, std::move(reply),
-      [this, request] { return plan_opening(parts_.context, request); }, [session](const auto&) { return session; });
+      [this, request] { return plan_opening(parts_.context, request); },
+      [draws_key, key = request.idempotency_key()](const auto&, const cluster::Receipt& receipt) {
+        v1::ConsoleSession session;
+        session.set_id(draws_key ? key : session_of(key, receipt));
+        return session;
+      });
 }
 
 // An open session needs no read of the store. NOT_FOUND says that its VM has been deleted, and nothing else.

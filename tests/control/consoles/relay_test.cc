@@ -1,4 +1,5 @@
 // Who may use a console, and how its calls reach the guest's host.
+#include "control/state/keys.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {
@@ -63,6 +64,24 @@ TEST_F(ConsoleTest, ASessionIsItsOpenersAndReachesNoLaterVmOfThatName) {
   EXPECT_THAT(use(), Fails(StatusCode::kNotFound));
   EXPECT_THAT(call(&Api::open_console, named("db") + old_etag), Fails(StatusCode::kFailedPrecondition));
   EXPECT_EQ(host("a").console_calls, 0);
+}
+
+TEST_F(ConsoleTest, AKeyNamesOneSessionWhileItIsKeptAndAnotherAfterwards) {
+  const auto open = [&] {
+    return call(&Api::open_console, named("db") + etag_of_vm("db") + "idempotency_key: 'mine'").value().id();
+  };
+  session = open();
+  wait(1s);
+  EXPECT_EQ(open(), session);
+  EXPECT_TRUE(use().ok());
+  const auto janitor = store.connect(*asked);
+  janitor->commit({.erases = {{keys::kReceipt + "mine"}}}, [](const auto&) {});
+  wait(1s);
+  const std::string later = open();
+  EXPECT_NE(later, session);
+  EXPECT_THAT(use(), Fails(StatusCode::kFailedPrecondition));
+  session = later;
+  EXPECT_TRUE(use().ok());
 }
 
 TEST_F(ConsoleTest, TheKeyOfAnotherCallIsNoSession) {

@@ -51,6 +51,14 @@ class RemoteConsole {
     for (std::future<void>& thread : threads) ended == ConsoleEnd::kByUser ? thread.wait() : thread.get();
   }
 
+  // Another VM may have its name by now, so only the session can tell.
+  bool is_deleted() try {
+    read();
+    return false;
+  } catch (const Error& error) {
+    return error.exit() == Exit::kNotFound;
+  }
+
  private:
   std::future<void> in_thread(void (RemoteConsole::*copy)()) {
     return std::async(std::launch::async, [this, copy] {
@@ -129,16 +137,19 @@ bool has_ended(Client& client, const std::string& name) try {
 }  // namespace
 
 void attach_to_console(Context& context, const std::string& vm) {
-  v1::ChangeRequest request = context.change(vm);
+  // It has no idempotency key. With an earlier command's, what is typed here would pass for a repeat of what that
+  // typed.
+  v1::ChangeRequest request;
+  request.set_name(vm);
   request.set_etag(context.etag(vm));
   RemoteConsole console(context, context.client().call(&Stub::OpenConsole, request).id());
   console.show_history();
   try {
     console.attach();
   } catch (const Error& error) {
-    // Another VM may have a deleted one's name by now.
-    const bool is_deleted = error.exit() == Exit::kNotFound;
-    if (!is_deleted && (error.exit() != Exit::kRefused || !has_ended(context.client(), vm))) throw;
+    // A call is refused from the moment that the VM begins to stop, or to be deleted.
+    const bool is_over = error.exit() == Exit::kRefused && (has_ended(context.client(), vm) || console.is_deleted());
+    if (!is_over && error.exit() != Exit::kNotFound) throw;
     fmt::print(stderr, "\n{} has stopped.\n", vm);
   }
 }
