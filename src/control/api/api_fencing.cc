@@ -5,6 +5,7 @@
 #include "control/parts.h"
 #include "control/power/agent_flags.h"
 #include "control/power/agent_options.h"
+#include "control/power/refused_agents.h"
 #include "control/requests/checks.h"
 #include "control/requests/etags.h"
 #include "control/state/keys.h"
@@ -19,6 +20,9 @@ constexpr int kMostCuts = 1000;
 
 void check(const v1::PowerDevice& device, Checks& checks) {
   checks.that(is_agent_name(device.agent()), "a device's agent must be a name such as fence_ipmilan, with no path");
+  const std::string objection =
+      objection_to_agent(device.agent(), device.options().contains("plug") ? device.options().at("plug") : "");
+  checks.that(objection.empty(), objection);
   // No message quotes a value, or a key that is not a word: either may be a password in the wrong place.
   for (const auto& [key, value] : device.options()) {
     checks.that(std::ranges::count(kSecretOptions, key) == 0,

@@ -17,6 +17,7 @@
 #include "base/version.h"
 #include "control/power/agent_flags.h"
 #include "control/power/agent_options.h"
+#include "control/power/refused_agents.h"
 #include "control/server/power/answer.h"
 #include "control/server/power/identity.h"
 #include "control/server/power/ipmitool.h"
@@ -110,6 +111,9 @@ AgentOptions options_from(std::span<char*> arguments, const std::string& agent) 
       throw std::runtime_error("it has an option that is not allowed");
     options[key] = value;
   }
+  // An earlier version may have stored it.
+  const std::string objection = objection_to_agent(agent, options.contains("plug") ? options.at("plug") : "");
+  if (!objection.empty()) throw std::runtime_error(objection);
   settle_flags(arguments[kAgent], options);
   if (*arguments[kCredentials] != '\0') add_credentials(arguments[kCredentials], options);
   // The SNMP agents put secrets between single quotes in a command line, and escape nothing.
@@ -122,10 +126,7 @@ AgentOptions options_from(std::span<char*> arguments, const std::string& agent) 
 // Every user of the machine can read a process's arguments. Returns the variables with which the agent must be run.
 std::vector<std::string> hide_secrets(const std::string& agent, AgentOptions& options) {
   if (runs_ipmitool(agent)) return hide_ipmi_secrets(options);
-  if (runs_snmp_tools(agent)) return hide_snmp_secrets(options);
-  if (agent == "fence_vmware")
-    throw std::runtime_error(
-        "its agent would show the password to every user; use fence_vmware_rest or fence_vmware_soap");
+  if (runs_snmp_tools(agent)) return hide_snmp_secrets(agent, options);
   return {};
 }
 

@@ -9,11 +9,13 @@
 #include <filesystem>
 
 #include "base/system_error.h"
+#include "control/server/power/snmp_states.h"
 
 namespace baton::control {
 namespace {
 
 constexpr const char* kSettings = "BATON_SNMP_CONF";
+constexpr const char* kAgent = "BATON_SNMP_AGENT";
 constexpr std::string_view kPlaceholder = "hidden-by-baton";
 
 ToolResult run_with_settings(const std::vector<std::string>& command, const std::string& settings) {
@@ -34,13 +36,12 @@ ToolResult run_with_settings(const std::vector<std::string>& command, const std:
 }  // namespace
 
 bool runs_snmp_tools(std::string_view agent) {
-  constexpr auto kOthers =
-      std::to_array<std::string_view>({"fence_cisco_mds", "fence_emerson", "fence_ibmblade", "fence_ifmib",
-                                       "fence_intelmodular", "fence_ipdu", "fence_lindypdu"});
+  constexpr auto kOthers = std::to_array<std::string_view>(
+      {"fence_emerson", "fence_ibmblade", "fence_intelmodular", "fence_ipdu", "fence_lindypdu"});
   return agent.ends_with("_snmp") || std::ranges::count(kOthers, agent) > 0;
 }
 
-std::vector<std::string> hide_snmp_secrets(AgentOptions& options) {
+std::vector<std::string> hide_snmp_secrets(std::string_view agent, AgentOptions& options) {
   for (const std::string tool : {"snmpget", "snmpset", "snmpwalk"})
     options[tool + "_path"] = own_program() + " " + tool;
   const std::pair<const char*, const char*> names[] = {
@@ -53,12 +54,13 @@ std::vector<std::string> hide_snmp_secrets(AgentOptions& options) {
     variable.append(setting).append(" \"").append(escaped).append("\"\n");
     secret->second = kPlaceholder;
   }
-  return {variable};
+  return {variable, std::string(kAgent).append("=").append(agent)};
 }
 
 void run_snmp_tool_if_asked(std::span<char*> arguments) try {
   const char* const settings = ::secure_getenv(kSettings);
-  if (settings == nullptr || arguments.size() < 2) return;
+  const char* const agent = ::secure_getenv(kAgent);
+  if (settings == nullptr || agent == nullptr || arguments.size() < 2) return;
   std::vector<std::string> command{arguments[1]};
   for (const char* argument : arguments.subspan(2)) {
     if (argument == kPlaceholder && command.size() > 1) {
@@ -68,6 +70,7 @@ void run_snmp_tool_if_asked(std::span<char*> arguments) try {
     }
   }
   const ToolResult result = run_with_settings(command, settings);
+  if (result.status == 0 && command.front() == "snmpget") require_known_state(agent, command.back(), result.output);
   // The agents take the last line for the answer.
   std::fputs((result.errors + result.output).c_str(), stdout);
   std::fflush(stdout);
