@@ -10,7 +10,7 @@ any host. With two silent hosts asked about in turn, no witness was asked twice 
 
 **Cost.** The beat of a host that is being dialled is read up to five times a second for each controller, where it was twice. No fence waits longer.
 
-**Left.** The cut does not itself wait for a failed dial. A host is dialled only while it holds up a VM, so one that begins to do so after its wait is over
-may be cut before a dial can answer. That is from reading the code, and has no test.
+**A second form**, from reading: a host is not dialled during a partition, or while it holds up no VM, so it could be cut just after either ended, before a dial had answered.
+A cut now waits for a reading that was asked for after 3.5 s of dialling. `Evidence.AHostThatAnswersItsPeers…` shows that. Other cuts wait no longer, since a beat takes 5 s to count as stopped.
 
 **Test.** The script of this name.

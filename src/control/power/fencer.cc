@@ -22,6 +22,8 @@ constexpr Duration kRestAfterHoldWrite = 5s;
 constexpr size_t kMostHoldWrites = 100;
 // Hosts that lose their power together are missed up to this far apart.
 constexpr Duration kMissedApart = 10s;
+// In a larger one, some host of another rack would too often fail just as one is cut.
+constexpr size_t kHostsOfALargeFleet = 1000;
 
 std::string identity_of(const Host& host, const PowerTable& table) {
   std::string identity = fmt::format("{} {}", host.record.run(), host.record.reachability_changed_at());
@@ -46,6 +48,31 @@ bool is_on_record_as_off(const Host& host, const PowerTable& table) {
 // It is probably being rebooted or flashed.
 bool is_expected_to_be_silent(const Host& host, const Fleet& fleet) {
   return host.vms.empty() && is_out_for_maintenance(host, fleet);
+}
+
+// From its loss of power until its record says that it is unreachable.
+Duration time_to_miss_a_host(const Fleet& fleet) {
+  const Pulse pulse = Pulse::for_fleet(fleet.hosts().size());
+  return pulse.patience + pulse.silence + pulse.spread + kReviewEvery;
+}
+
+// One that was missed when a cut of `host` may have taken effect, and is still away.
+const Host* host_lost_with_cut_of(const Host& host, const PowerTable& table, const Fleet& fleet) {
+  const uint64_t absence = host.record.reachability_changed_at();
+  // The record does not say whose each cut was.
+  const std::vector<uint64_t> cuts = table.recent_cuts();
+  const auto first_cut = std::ranges::lower_bound(cuts, absence);
+  const uint64_t from = first_cut == cuts.end() ? absence : *first_cut;
+  const uint64_t until = host.record.cut_pending_until() + to_ms(time_to_miss_a_host(fleet));
+  for (const std::string& name : fleet.hosts_not_up()) {
+    const Host& other = fleet.hosts().at(name);
+    const uint64_t missed_at = other.record.reachability_changed_at();
+    const bool is_near = fleet.hosts().size() < kHostsOfALargeFleet || other.spec().rack() == host.spec().rack();
+    if (&other != &host && is_near && other.record.unreachable() && missed_at > from && missed_at <= until &&
+        !is_expected_to_be_silent(other, fleet))
+      return &other;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -135,7 +162,7 @@ std::optional<PowerHold> Fencer::advance(Suspect& suspect) {
   // Only the operator's word says that it is this host's, so a beat gets the time to show that it is not.
   const bool may_be_contradicted = off && is_trusted(off->method) && opinion.watched_for <= time_to_tell;
   const Duration rest = std::max(kReadEvery, kRestForEachSuspect * std::ssize(suspects_));
-  if (!suspect.busy && off && is_due && !may_be_contradicted) {
+  if (!suspect.busy && off && is_due && !may_be_contradicted && !doubt_cut(suspect)) {
     if (ensure_fresh(suspect, *off)) fence(suspect);
   } else if (!suspect.busy && suspect.confirmed_cut_is_pending() && is_cut_pending(host, context_)) {
     record_cut_as_done(suspect);
@@ -155,6 +182,28 @@ std::optional<PowerHold> Fencer::advance(Suspect& suspect) {
                          : "an agent is asking for its name; `baton host show` says why it is refused"};
   }
   return is_due && !suspect.off_by() ? cut_unless_braked(suspect, opinion) : std::nullopt;
+}
+
+// If a trusted device has turned off another host instead, that one is soon missed. This host's guests may then only be
+// frozen, so the device's check no longer holds.
+bool Fencer::doubt_cut(Suspect& suspect) {
+  const Host& host = suspect.host;
+  const auto proves_it = [](const MethodResult& result) { return result.all_off() && !is_trusted(result.method); };
+  if (!has_been_cut(host) || std::ranges::any_of(suspect.reading, proves_it)) return false;
+  if (context_.now() - suspect.off_since < time_to_miss_a_host(context_.fleet)) return true;
+  const Host* lost = host_lost_with_cut_of(host, helpers_.table, context_.fleet);
+  if (!lost) return false;
+  const std::string off = describe(suspect.off_by()->method);
+  const std::string problem = fmt::format(
+      "{}: host {} fell silent when this was cut, so it may feed that host instead; check the cables", off, lost->name);
+  cluster::PowerRecord record = helpers_.table.of(host).record;
+  for (v1::PowerMethod& method : *record.mutable_methods()) {
+    if (describe(method) != off) continue;
+    method.set_checked(false);
+    method.set_problem(problem);
+  }
+  write_row(suspect, record, problem);
+  return true;
 }
 
 // The last hosts to come back from a partition get the whole wait.
@@ -216,6 +265,7 @@ std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const Secon
                      "no other host can read its beat on the shared storage, so its guests may be running"};
   }
   if (auto hold = helpers_.brakes.on_storage_for_vms_of(suspect.host)) return hold;
+  if (!opinion.has_been_dialled) return std::nullopt;
   if (context_.now() < suspect.next_cut) {
     return PowerHold{v1::HostPower::POWER_UNKNOWN,
                      "it still reads on after a cut; cut its power yourself, and fence it"};
@@ -281,6 +331,7 @@ void Fencer::read(Suspect& suspect, const std::string& alone) {
     suspect->read_at = context_.now();
     suspect->read_alone = alone;
     suspect->was_read_as_off |= suspect->off_by() != nullptr;
+    suspect->off_since = suspect->off_by() ? std::min(suspect->off_since, context_.now()) : kNever;
     count(*suspect);
     schedule_.visit_within(suspect->host, 0s);
   });

@@ -53,6 +53,8 @@ class Fencer : private Fleet::Listener {
     Time read_at = Time::min();
     std::string read_alone;
     bool was_read_as_off = false;
+    // Since when every reading has said so.
+    Time off_since = kNever;
     // Since when nothing has stood in the way of its next cut but the age of readings.
     std::optional<Time> ready_since;
     // An agent last asked for the host's name then.
@@ -79,6 +81,8 @@ class Fencer : private Fleet::Listener {
   // Takes the next step if there is one, and otherwise says why not, unless that is only time.
   std::optional<PowerHold> advance(Suspect& suspect);
   std::optional<PowerHold> cut_unless_braked(Suspect& suspect, const SecondOpinion::Opinion& opinion);
+  // For a host that reads off. Returns true unless the device that was cut can be taken to be this host's.
+  bool doubt_cut(Suspect& suspect);
   std::optional<PowerHold> partition_around(Suspect& suspect) const;
   bool may_be_booting(const Suspect& suspect, const SecondOpinion::Opinion& opinion) const;
   Duration wait_left(const Host& host) const;

@@ -40,7 +40,16 @@ SecondOpinion::Opinion SecondOpinion::on(const Host& host) {
   opinion.has_stopped = now - watch.same_until <= kLongestBreak &&
                         watch.same_until - watch.same_since >=
                             time_to_tell(opinion.gave_notice ? kLongestBeatInterval : opinion.interval);
+  opinion.has_been_dialled =
+      watch.last_knock >= now - kLongestBreak && watch.first_knock <= watch.same_until - kTimeToDial;
   return opinion;
+}
+
+void SecondOpinion::knock_at(const Host& host) {
+  Watch& watch = watches_[host.name];
+  const Time now = context_.now();
+  watch.peer_address = host.record.spec().peer_address();
+  if (std::exchange(watch.last_knock, now) < now - kLongestBreak) watch.first_knock = now;
 }
 
 void SecondOpinion::send_questions() {

@@ -18,6 +18,8 @@ class SecondOpinion {
     Time alive_at = Time::min();
     // Its present run has a beat, which has been read without a break until now, and has missed five turns.
     bool has_stopped = false;
+    // Its witnesses have been dialling it for long enough to have reported a link.
+    bool has_been_dialled = false;
     // Its beat can be read, but has been withdrawn, or is of another run.
     bool is_withdrawn = false;
     // Its beat has given notice of a reboot.
@@ -35,7 +37,7 @@ class SecondOpinion {
   // Also has the beat read again. Call it about once a second, until forget().
   Opinion on(const Host& host);
   // Has the witnesses of the next question dial it too.
-  void knock_at(const Host& host) { watches_[host.name].peer_address = host.record.spec().peer_address(); }
+  void knock_at(const Host& host);
   void forget(const Host& host) { watches_.erase(host.name); }
 
   void on_answer(const Host& witness, const cluster::Beats& read);
@@ -45,6 +47,9 @@ class SecondOpinion {
   struct Watch {
     bool queued = false;
     std::string peer_address;
+    // The first and the latest of a run of calls of knock_at().
+    Time first_knock = kNever;
+    Time last_knock = Time::min();
     std::optional<Time> first_asked;
     Time last_asked;
     Time wanted_at;

@@ -63,6 +63,37 @@ TEST(Evidence, AnOutletsCheckDoesNotOutlastTheRun) {
   expect_held(site, 0, v1::HostPower::POWER_UNKNOWN);
 }
 
+TEST(Evidence, AHostIsNotFencedIfTheCutOfItsOutletTurnedAnotherOff) {
+  for (const bool planner_dies : {false, true}) {
+    Site site(fleet_of(5));
+    Host& other = site.world.hosts[1];
+    site.grid[site.world.hosts[0]] = {.bmc = Mood::kSilent, .outlet_feeds = &other};
+    site.strike("pause");
+    ASSERT_TRUE(site.world.run_until([&] { return site.grid[other].off; }, 2 * Site::kWait));
+    if (planner_dies) site.strike("crash_controller");
+    EXPECT_TRUE(site.moves_within(1, 3 * Site::kWait));
+    site.grid.turn_on(other);
+    site.world.run_for(kTimeToBoot + 2min);
+    EXPECT_FALSE(site.record(0).fenced());
+    EXPECT_FALSE(site.grid[other].off);
+    EXPECT_THAT(site.get(&Api::get_host, host_name(0)).power().methods(1).problem(), testing::HasSubstr("host-1"));
+  }
+}
+
+TEST(Evidence, AHostThatAnswersItsPeersIsNotCutAsAPartitionEnds) {
+  for (Duration later = 0s; later < 1s; later += 100ms) {
+    Site site(fleet_of(9, 3));
+    site.strike("cut_from_controllers", 0);
+    // It has lost the storage too.
+    site.world.hosts[0].beat_orders.interval_ms = 0;
+    for (const size_t host : {1, 2}) site.strike("pause", host);
+    site.world.run_for(4 * Site::kWait + later);
+    ASSERT_EQ(site.hold_on(0), v1::HostPower::PARTITION);
+    site.grid.turn_off(site.world.hosts[1]);
+    expect_held(site, 0, v1::HostPower::SEEN_ALIVE);
+  }
+}
+
 TEST(Evidence, AnOutletIsUsedAgainOnceTheNextRunHasHadItChecked) {
   Site site(fleet_of(4));
   site.grid[site.world.hosts[0]].bmc = Mood::kSilent;

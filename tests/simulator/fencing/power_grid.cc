@@ -79,6 +79,10 @@ void PowerGrid::on_call(const Devices::Call& call, const std::function<void(Devi
     return answer(machine.time_out, Devices::State::kUnknown);
   }
   if (is_outlet && machine.miswired) return answer(50ms, Devices::State::kOff);
+  if (Host* other = is_outlet ? machine.outlet_feeds : nullptr) {
+    if (call.action == Devices::Action::kCut) turn_off(*other);
+    return answer(50ms, (*this)[*other].off ? Devices::State::kOff : Devices::State::kOn);
+  }
   if (call.action == Devices::Action::kRead)
     return answer(50ms, machine.off ? Devices::State::kOff : Devices::State::kOn);
 

@@ -21,6 +21,8 @@ class PowerGrid {
     Mood outlet = Mood::kSound;
     // Its outlet is in fact that of some machine which is off.
     bool miswired = false;
+    // Or that of this host.
+    Host* outlet_feeds = nullptr;
     // How long a call of a silent device takes.
     Duration time_out = 3s;
     // Its agent was told to stop.
