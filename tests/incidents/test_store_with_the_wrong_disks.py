@@ -161,3 +161,36 @@ def test_a_member_keeps_its_longer_log_when_a_store_of_old_disks_has_the_later_t
     with cluster.background("up"):
         await_serving(cluster, "store-2")
     assert list(disk(cluster, "store-2").glob("diverged-*/member/wal/*.wal"))
+
+
+def test_a_good_disk_is_kept_however_far_a_store_of_old_disks_has_gone_on(cluster):
+    stop(cluster, "controller-0", *MEMBERS)
+    for member in MEMBERS[:2]:
+        shutil.copytree(disk(cluster, member), cluster.dir / member / "backup")
+    cluster.run("up")
+    await_serving(cluster, *MEMBERS)
+    cluster.run("vm", "write", "db", 2, 222, "--timeout", "2m")
+    stop(cluster, "controller-0", *MEMBERS)
+
+    for member in MEMBERS[:2]:
+        shutil.rmtree(disk(cluster, member))
+        (cluster.dir / member / "backup").rename(disk(cluster, member))
+    own = cluster.flag("store-2", "--data-dir")
+    cluster.set_flag("store-2", "--data-dir", str(cluster.dir / "store-2/stand-in"))
+    # Its term and its log pass the good disk's.
+    for stopped in (MEMBERS, ["store-2"]):
+        cluster.run("up")
+        await_serving(cluster, *MEMBERS)
+        for value in range(100):
+            cluster.run("host", "label", "host-0", "--set", f"turn={value}", "--timeout", "2m")
+        stop(cluster, *stopped)
+    cluster.set_flag("store-2", "--data-dir", own)
+    cluster.run("up")
+    await_serving(cluster, "store-2")
+    assert list(disk(cluster, "store-2").glob("diverged-*/member/wal/*.wal"))
+
+    for member in MEMBERS[:2]:
+        stop(cluster, member)
+        cluster.run("up")
+        await_serving(cluster, member)
+        assert not list(disk(cluster, member).glob("diverged-*"))

@@ -255,6 +255,63 @@ TEST_F(DamageTest, AMemberThatCannotReadItsIdHoldsNobodyUpAndJoinsOnceItCan) {
   await_all();
 }
 
+// A store of one, whose file comes to have "key-b" in place of "key-a", with a sound checksum.
+class SwappedKeyTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    client_.commit({.puts = {{"key-a", kValue}}});
+    client_.fill(1000);
+    const Revision revision = client_.commit({.puts = {{"last", "v"}}}).revision;
+    // The log then no longer says what the file should have.
+    ASSERT_TRUE(compact(revision));
+    ASSERT_TRUE(client_.run_until([&] { return was_checked_at(revision); }, 100ms));
+  }
+
+  bool compact(Revision revision) {
+    etcdserverpb::CompactionRequest request;
+    request.set_revision(static_cast<int64_t>(revision));
+    etcdserverpb::CompactionResponse response;
+    grpc::ClientContext context;
+    return etcdserverpb::KV::Stub{cluster_.connect(0)}.Compact(&context, request, &response).ok();
+  }
+
+  bool was_checked_at(Revision revision) const {
+    Revision checked = 0;
+    std::ifstream{cluster_.disk(0) / "live/key-hash"} >> checked;
+    return checked >= revision;
+  }
+
+  void swap_keys() {
+    const std::string contents = security::read_file(database_);
+    std::fstream file{database_, std::ios::in | std::ios::out | std::ios::binary};
+    for (const auto& [from, to] : {std::pair<std::string, std::string>{"key-a", "key-b"},
+                                   {with_checksum("key-a", kValue), with_checksum("key-b", kValue)}}) {
+      for (size_t at = contents.find(from); at != std::string::npos; at = contents.find(from, at + 1))
+        file.seekp(static_cast<std::streamoff>(at)) << to;
+    }
+  }
+
+  Cluster cluster_{1, /*history=*/1h};
+  Client client_{cluster_.options()};
+  const fs::path database_ = database_of(cluster_, 0);
+};
+
+TEST_F(SwappedKeyTest, NoBackupIsMadeAndTheDiskIsDamagedUntilTheLossIsAccepted) {
+  swap_keys();
+  ASSERT_EQ(find_damage(database_), "");
+  EXPECT_THROW(read_snapshot(cluster_.options(), cluster_.certificates(), 2min), std::runtime_error);
+  EXPECT_THROW(member::Erasures{cluster_.disk(0) / "live"}.read(database_, [](auto&&...) {}), std::runtime_error);
+  ASSERT_TRUE(client_.run_until([&] { return fs::exists(cluster_.disk(0) / "live/damaged"); }, 100ms));
+  cluster_.kill_all();
+  EXPECT_NE(member::Disk{cluster_.disk(0)}.damage(), "");
+
+  ASSERT_TRUE(cluster_.run_once(0, "--accept-data-loss"));
+  cluster_.start(0);
+  client_.await_store();
+  cluster_.kill_all();
+  EXPECT_EQ(member::Disk{cluster_.disk(0)}.damage(), "");
+}
+
 TEST(KeyCounts, ALargeStoreIsCountedRightlyInSlices) {
   Cluster cluster{1};
   Client client{cluster.options()};

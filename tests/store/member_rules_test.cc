@@ -2,6 +2,9 @@
 #include <absl/strings/str_cat.h>
 #include <gtest/gtest.h>
 
+#include <map>
+#include <random>
+
 #include "store/member/members.h"
 #include "store/member/rules.h"
 
@@ -160,6 +163,31 @@ TEST(MemberRules, TwoStoresThatEachAcceptedALossCanTellTheirCopiesApart) {
   const uint64_t first = founding_term(last, {waiting("a"), waiting("b")});
   last.set_stint(last.stint() + 1);
   EXPECT_NE(founding_term(last, {waiting("a"), waiting("b")}) / kTermsPerLoss, first / kTermsPerLoss);
+}
+
+TEST(MemberRules, TwoMembersNeverBeginTheSameBranchAndOneHasVeryManyToChooseFrom) {
+  std::map<uint64_t, std::string> begun_by;
+  for (uint64_t stint = 0; stint < 20'000; ++stint) {
+    Report first = allowed(of("x", waiting("a", 6, 9)));
+    Report second = allowed(of("x", waiting("c", 6, 9)));
+    first.set_stint(stint);
+    second.set_stint(stint);
+    begun_by.emplace(branch_of(founding_term(first, {waiting("b"), waiting("c")})), "a");
+    begun_by.emplace(branch_of(founding_term(second, {waiting("a"), waiting("b")})), "c");
+  }
+  EXPECT_EQ(begun_by.size(), 40'000);
+}
+
+TEST(MemberRules, AHundredLossesLeaveATermThatEveryReleaseReads) {
+  uint64_t term = 6;
+  std::mt19937_64 random;
+  for (int losses = 0; losses < 100; ++losses) {
+    Report last = allowed(of("x", waiting("c", term, 9)));
+    last.set_stint(random());
+    const uint64_t next = founding_term(last, {waiting("a"), waiting("b")});
+    EXPECT_GT(branch_of(next), branch_of(std::exchange(term, next)));
+  }
+  EXPECT_LT(term, uint64_t{1} << 62);
 }
 
 TEST(MemberRules, ADiskOfAnAbandonedStoreCountsAsEmpty) {

@@ -137,6 +137,26 @@ bool check_erasures(const Replayed& replayed, const std::shared_ptr<grpc::Channe
   return true;
 }
 
+// With the count, this shows that the member has no other keys either. It does nothing once the revision is compacted.
+void check_keys(const Replayed& replayed, const std::shared_ptr<grpc::Channel>& member, Duration silence) {
+  for (auto next = replayed.values.begin(); next != replayed.values.end();) {
+    etcdserverpb::TxnRequest request;
+    for (; next != replayed.values.end() && request.success_size() < kKeysInQuestion; ++next) {
+      etcdserverpb::RangeRequest& range = *request.add_success()->mutable_request_range();
+      range.set_key(next->first);
+      range.set_revision(replayed.revision);
+      range.set_count_only(true);
+      range.set_serializable(true);
+    }
+    grpc::ClientContext context;
+    context.set_deadline(security::deadline_in(silence));
+    etcdserverpb::TxnResponse response;
+    if (!etcdserverpb::KV::Stub{member}.Txn(&context, request, &response).ok()) return;
+    const auto is_absent = [](const etcdserverpb::ResponseOp& part) { return part.response_range().count() == 0; };
+    if (std::ranges::any_of(response.responses(), is_absent)) throw std::runtime_error("an erased key has come back");
+  }
+}
+
 }  // namespace
 
 std::map<std::string, std::string> read_snapshot(const EtcdStore::Options& options,
@@ -158,6 +178,7 @@ std::map<std::string, std::string> read_snapshot(const EtcdStore::Options& optio
             !check_erasures(replayed, member, 0, silence)) {
           continue;
         }
+        check_keys(replayed, member, silence);
         replayed.values.erase(kChecksumsKey);
         return std::move(replayed.values);
       } catch (const std::runtime_error& error) {

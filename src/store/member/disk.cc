@@ -27,6 +27,7 @@ namespace fs = std::filesystem;
 constexpr Bytes kRoomForLog = 128_MiB;
 constexpr char kNewCluster[] = "new cluster\n";
 constexpr char kDamageMark[] = "damaged";
+constexpr char kDivergedMark[] = "diverged";
 constexpr char kUncomparedMark[] = "uncompared";
 constexpr char kUnpaddedMark[] = "unpadded";
 // More than etcd applies between snapshots and keeps behind one, so that it then sends each joiner its database.
@@ -62,16 +63,17 @@ std::map<uint64_t, fs::path> sent_databases(const fs::path& copy) {
 
 // Beside its database, a copy may have one that a leader has sent. etcd switches to that as it starts, but only if the
 // log has got that far, and its own database has not.
-Findings check_copy(const fs::path& copy, bool whole_log = false) {
+Findings check_copy(const fs::path& copy, bool whole_log = false, const std::string& reference_key = "") {
   if (fs::exists(copy / kDamageMark)) return {copy.string() + " has other keys or values than the rest of the store"};
   const LogSummary summary = summarize_log(copy);
   const std::deque<raftpb::Entry> log = read_entries(copy);
   const uint64_t through = whole_log ? summary.last.index : summary.commit_index;
-  Findings found = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summary.last.index, through);
+  Findings found =
+      check_against_log(copy / "member/snap/db", Erasures{copy}, log, summary.last.index, through, reference_key);
   const uint64_t applied = found.applied_index;
   for (const auto& [index, file] : sent_databases(copy)) {
     if (!found.damage.empty() || index <= applied) continue;
-    Findings sent = check_against_log(file, Erasures{copy}, log, UINT64_MAX, through);
+    Findings sent = check_against_log(file, Erasures{copy}, log, UINT64_MAX, through, reference_key);
     const bool will_switch = index <= summary.last.index && sent.applied_index > found.applied_index;
     if (!sent.damage.empty() || will_switch) found = std::move(sent);
   }
@@ -107,7 +109,8 @@ bool has_refused_puts(const fs::path& copy) {
 
 }  // namespace
 
-Disk::Disk(const fs::path& directory) : directory_(fs::absolute(directory)) {
+Disk::Disk(const fs::path& directory, std::string reference_key)
+    : directory_(fs::absolute(directory)), reference_key_(std::move(reference_key)) {
   fs::create_directories(directory_);
   lock_ = Descriptor{::open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   const Time give_up_at = std::chrono::steady_clock::now() + 10s;
@@ -168,7 +171,7 @@ Findings Disk::check(bool whole_log) const {
   Findings found;
   const fs::path better = of_live.last > of_kept ? live() : kept();
   if (const Position last = std::max(of_live.last, of_kept); last != Position{}) {
-    found = check_copy(better, whole_log);
+    found = check_copy(better, whole_log, reference_key_);
     found.log_end.set_term(last.term);
     found.log_end.set_index(last.index);
     if (is_uncompared(better)) found.log_end = replaced_log_end(better);
@@ -178,8 +181,12 @@ Findings Disk::check(bool whole_log) const {
   return found;
 }
 
+fs::path Disk::better_copy() const {
+  return summarize_log(live()).last > summarize_log(kept()).last ? live() : kept();
+}
+
 bool Disk::uncompared() const {
-  return is_uncompared(summarize_log(live()).last > summarize_log(kept()).last ? live() : kept());
+  return is_uncompared(better_copy());
 }
 
 KeyDigests Disk::live_keys() const {
@@ -307,6 +314,10 @@ void Disk::mark_damaged() {
   mark(live(), kDamageMark);
 }
 
+void Disk::mark_diverged() {
+  mark(better_copy(), kDivergedMark);
+}
+
 void Disk::mark(const fs::path& copy, const char* name, const std::string& contents) {
   write(copy / name, contents);
   sync_path(copy);
@@ -340,6 +351,10 @@ void Disk::revive(uint64_t term) {
   commit_whole_log(kept(), term);
   // If the log has lost its end, other writes will make the revision that was counted.
   forget_key_count(kept());
+  // Whatever it has is the store's from now on.
+  for (const char* name : {kDamageMark, kDivergedMark}) {
+    if (fs::remove(kept() / name)) sync_path(kept());
+  }
   rename(kept(), live());
 }
 
@@ -360,7 +375,7 @@ void Disk::retire_kept() {
   // A store that was founded from old disks soon has the higher term, but not the entries.
   const bool has_entries = of_kept <= of_live && committed <= of_live.index;
   const bool loss_accepted_since = of_kept != Position{} && branch_of(of_kept.term) != branch_of(of_live.term);
-  if (has_entries && !loss_accepted_since) return discard(kept());
+  if (has_entries && !loss_accepted_since && !fs::exists(kept() / kDivergedMark)) return discard(kept());
   leave_for_operator(kept());
 }
 

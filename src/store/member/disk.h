@@ -19,7 +19,8 @@ namespace baton::member {
 class Disk {
  public:
   // Waits a few seconds for an earlier supervisor, and its etcd, to let go of the directory.
-  explicit Disk(const std::filesystem::path& directory);
+  // check() reports that key's entry.
+  explicit Disk(const std::filesystem::path& directory, std::string reference_key = "");
 
   std::filesystem::path live() const { return directory_ / "live"; }
   std::filesystem::path live_database() const { return live() / "member/snap/db"; }
@@ -85,11 +86,14 @@ class Disk {
   [[nodiscard]] bool prepare_to_resume();
   // The live copy differs from the other members', which no check of it alone would show. damage() then reports that.
   void mark_damaged();
+  // Before begin_joining(), for a store that lacks some of the better copy's writes. That copy is then never deleted.
+  void mark_diverged();
   // Once the live copy has caught up, and its database has been found sound.
   void finish_joining();
 
  private:
   std::filesystem::path kept() const { return directory_ / "kept"; }
+  std::filesystem::path better_copy() const;
   std::filesystem::path id_file() const { return directory_ / "cluster-id"; }
   std::filesystem::path count_file() const { return directory_ / "member-count"; }
   std::filesystem::path permit() const { return directory_ / "founding-allowed"; }
@@ -117,6 +121,7 @@ class Disk {
   void rename(const std::filesystem::path& from, const std::filesystem::path& to);
 
   std::filesystem::path directory_;
+  std::string reference_key_;
   Descriptor lock_;
 };
 

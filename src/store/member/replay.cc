@@ -15,6 +15,7 @@
 #include <set>
 
 #include "etcd/etcdserver/etcdserverpb/raft_internal.pb.h"
+#include "store/checksum.h"
 #include "store/database/database.h"
 #include "store/member/rules.h"
 
@@ -98,6 +99,15 @@ class History {
     uint64_t so_far = 0;
     for (auto& [revision, hash] : hashes) hash = so_far ^= hash;
     return {std::move(hashes), last_erasure_};
+  }
+
+  // Of a key that is among the `compared`.
+  store::Entry newest_entry(const std::string& key) const {
+    const auto found = keys_.find(key);
+    const Version version = found == keys_.end() ? Version{} : found->second.back();
+    if (!version.value) return {};
+    return {key, store::without_checksum(key, values_.at(*version.value)),
+            static_cast<store::Revision>(version.revision)};
   }
 
   bool writes_nothing(const TxnRequest& transaction, int64_t revision) const {
@@ -322,8 +332,10 @@ bool may_replay_refused_puts(const std::filesystem::path& database, const std::d
 }
 
 Findings check_against_log(const std::filesystem::path& database, Erasures erasures,
-                           const std::deque<raftpb::Entry>& log, uint64_t last_index, uint64_t committed) try {
-  const Outline outline{log};
+                           const std::deque<raftpb::Entry>& log, uint64_t last_index, uint64_t committed,
+                           const std::string& reference_key) try {
+  Outline outline{log};
+  outline.compared.insert(reference_key);
   History history{database, erasures, outline.compared};
   const uint64_t applied = history.noted().applied_index;
   if (applied > last_index) {
@@ -347,7 +359,8 @@ Findings check_against_log(const std::filesystem::path& database, Erasures erasu
   if (is_within_log && keys.current_through < log.back().index()) keys.next_write = keys.current_through + 1;
   keys.outran_count = erasures.counted_revision() != 0 && erasures.counted_revision() < history.oldest();
   if (is_within_log) keys.before_log = {log.back().term(), log.front().index() - 1};
-  Findings found = {.applied_index = applied, .keys = std::move(keys)};
+  Findings found = {
+      .applied_index = applied, .keys = std::move(keys), .reference = history.newest_entry(reference_key)};
   if (is_within_log && !had_alarm) catch_up(history, log, log.back().index());
   if (log.empty() || (is_within_log && unchanged_through(history, log) == log.back().index())) {
     const int64_t revision = history.newest();

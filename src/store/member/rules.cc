@@ -16,8 +16,11 @@ constexpr Duration kTurnPatience = 3s;
 constexpr Duration kElectionPatience = 4s;
 // A new member may be the vote that the others lack, and etcd is slow to start on a busy machine.
 constexpr Duration kJoinPatience = 15s;
-// Terms have room for hundreds of such skips.
-constexpr uint64_t kMostLossesSkipped = 10'000;
+// No disk reads a term of a branch much beyond this.
+constexpr uint64_t kLastBranch = 4'000'000;
+// An accepted loss skips up to this share of the branches that are left, which leaves room for over a hundred more.
+constexpr uint64_t kShareOfBranchesSkipped = 4;
+constexpr uint64_t kFewestBranchesToChooseFrom = 1000;
 
 size_t count(const Survey& others, Report::State state) {
   return std::ranges::count_if(others, [&](const auto& other) { return other && other->state() == state; });
@@ -201,6 +204,16 @@ bool accepts_loss(const Report& self, const Survey& others) {
   return has_log(self) && (passes_over || count_vouching(self, others) < majority_of(self, others));
 }
 
+// Two stores that were founded apart must not take each other's copies for their own past. So each member has branches
+// that no other uses, and takes one of those at random.
+uint64_t branch_after(uint64_t branch, const Report& self, const Survey& others) {
+  const uint64_t members = others.size() + 1;
+  const uint64_t place = count_all(self, others, [&](const Report& each) { return each.name() < self.name(); });
+  const uint64_t room = (kLastBranch - std::min(branch, kLastBranch)) / kShareOfBranchesSkipped;
+  const uint64_t choices = std::max(room / members, kFewestBranchesToChooseFrom);
+  return (branch / members + 1 + self.stint() % choices) * members + place;
+}
+
 bool has_same_keys(const Report& disk, const std::string& cluster_id, const KeyDigests& copy) {
   return disk.cluster_id() == cluster_id && !disk.damaged() && copy.at(disk.keys().revision()) == disk.keys().hash();
 }
@@ -365,9 +378,9 @@ bool names_another_cluster(const std::string& disk_id, const std::string& config
 uint64_t founding_term(const Report& self, const Survey& others) {
   const auto counted = as_counted(self, others);
   const uint64_t highest = *std::apply(highest_terms, counted).rbegin();
-  // By a random number, so that two stores that were founded apart do not take each other's copies for their own past.
-  const uint64_t losses = std::apply(accepts_loss, counted) ? 1 + self.stint() % kMostLossesSkipped : 0;
-  return (highest / kTermsPerFounding + 1) * kTermsPerFounding + losses * kTermsPerLoss;
+  const uint64_t next = (highest / kTermsPerFounding + 1) * kTermsPerFounding;
+  if (!std::apply(accepts_loss, counted)) return next;
+  return branch_after(branch_of(next), self, others) * kTermsPerLoss + next % kTermsPerLoss;
 }
 
 std::set<uint64_t> terms_to_replace(const Report& self, const Survey& others) {
@@ -412,6 +425,14 @@ bool majority_serves(const Report& self, const Survey& others) {
     return each.state() == Report::SERVING && each.cluster_id() == self.cluster_id();
   };
   return 2 * count_all(self, others, serves) > others.size() + 1;
+}
+
+bool all_know_spare_ports(const Survey& others) {
+  return std::ranges::all_of(others, [](const auto& other) { return !other || other->has_on_spare_port(); });
+}
+
+bool may_restart_to_open(const Report& self, const Survey& others) {
+  return majority_serves(self, others) && count(others, Report::JOINING) == 0;
 }
 
 bool may_give_up_identity(const Survey& others) {

@@ -79,6 +79,10 @@ bool term_is_stored(const Report& founder, const Survey& others);
 
 // For a serving member. Until this holds, what a founder has committed may be on a minority of the disks.
 bool majority_serves(const Report& self, const Survey& others);
+// Whether each that answers could join through a member that is on a spare port.
+bool all_know_spare_ports(const Survey& others);
+// For a member that serves there, once the store has enough members: whether a restart would now upset no joiner.
+bool may_restart_to_open(const Report& self, const Survey& others);
 // For a member that has restarted etcd with its identity, and is slow to serve: whether to start over can help. It can
 // if the others are a quorum that it could join anew, or if none of them serves, so that no copy can be compared.
 bool may_give_up_identity(const Survey& others);

@@ -1,6 +1,7 @@
 // Surveys the other members, and starts or stops etcd as the rules say.
 #include "store/member/supervisor/supervisor.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 
 #include <thread>
@@ -85,15 +86,21 @@ Revoked revoked_by_any(const Survey& survey) {
   return revoked;
 }
 
+// etcd 3.4 and 3.5 answer every call at their port for peers too.
+std::string address_to_call(const Address& member, const Report& its_report) {
+  return its_report.on_spare_port() ? member.for_peers() : member.for_clients();
+}
+
 }  // namespace
 
 Supervisor::Supervisor(Members members, const std::filesystem::path& data_directory, EtcdSettings settings,
-                       store::Transaction first_write, Rewriter rewriter)
+                       store::Transaction first_write, Rewriter rewriter, Continues continues)
     : members_(std::move(members)),
       settings_(std::move(settings)),
       first_write_(std::move(first_write)),
       rewriter_(std::move(rewriter)),
-      disk_(data_directory),
+      continues_(std::move(continues)),
+      disk_(data_directory, rewriter_.reference_key),
       credentials_(security::client_credentials(settings_.certificates)),
       revoked_(security::read_revoked(settings_.certificates)),
       reports_(members_, settings_.certificates, credentials_, revoked_) {}
@@ -146,7 +153,7 @@ void Supervisor::stop_etcd() {
 void Supervisor::step() {
   if (!report_) begin_waiting();
   if (guard_ && guard_->tripped_by()) on_rename();
-  if (on_spare_port_ && !disk_.expects_copy()) resume_etcd(/*for_a_copy=*/false);
+  if (on_spare_port_ && !awaits_members_ && !disk_.expects_copy()) resume_etcd(/*for_a_copy=*/false);
   // etcd checks a certificate only when a connection is made.
   if ((follow_revocations() || drop_lifted_revocations()) && etcd_ && !restart_by_)
     restart_by_ = now() + kRestartPatience;
@@ -178,6 +185,7 @@ void Supervisor::begin_waiting() {
   report.set_name(members_.self.name);
   report.set_failures(failures_);
   report.set_etcd_release(settings_.release);
+  report.set_on_spare_port(false);
   report.add_listed(members_.self.for_peers());
   for (const Address& other : members_.others) report.add_listed(other.for_peers());
   report.mutable_revoked()->Assign(revoked_.begin(), revoked_.end());
@@ -227,6 +235,7 @@ void Supervisor::read_disk() {
   *report.mutable_log_end() = found.log_end;
   // The others judge the keys by what the report says of their disk, so they must not get these with an older one.
   reports_.publish(std::nullopt);
+  own_past_ = {std::move(found.reference), found.keys.newest()};
   reports_.set_keys(std::move(found.keys));
 }
 
@@ -242,6 +251,7 @@ void Supervisor::wait() {
     enter(Report::WAITING);
   }
   check_fitness(survey);
+  awaits_members_ = all_know_spare_ports(survey);
   if (const uint64_t term = term_to_store(*report_, survey)) store_term(term);
   if (should_found(*report_, survey) && !lacks_witness(*report_, reports_.keys(), survey)) return found(survey);
   if (!any_has_leader(survey)) since_ = now();
@@ -361,10 +371,12 @@ void Supervisor::join(const Address& through, const Report& its_report) {
   const std::string& cluster_id = its_report.cluster_id();
   enter(Report::JOINING);
   log::info("joining", {{"through", through.name}});
-  EtcdAdmin other{through.for_clients(), credentials_};
+  EtcdAdmin other{address_to_call(through, its_report), credentials_};
   asking_to_join_ = true;
   const uint64_t term = other.progress().raftterm();
+  const bool has_diverged = own_past_.entry.revision != 0 && !continues_(own_past_, other.read(own_past_.entry.key));
   asking_to_join_ = false;
+  if (has_diverged) disk_.mark_diverged();
   if (report_->cluster_id() != cluster_id) disk_.end_founding();
   disk_.unsettle();
   disk_.begin_joining(term, report_->log_is_cut());
@@ -398,7 +410,8 @@ void Supervisor::start_etcd(const std::vector<std::string>& peer_urls, bool was_
   open_to_clients_ = members_.size() == 1 || (was_open && !disk_.expects_copy());
   certify_etcd();
   // Without TLS, only the port can keep them out.
-  on_spare_port_ = settings_.certificates.empty() && disk_.expects_copy();
+  on_spare_port_ = settings_.certificates.empty() && (disk_.expects_copy() || (awaits_members_ && !open_to_clients_));
+  report_->set_on_spare_port(on_spare_port_);
   Address address = members_.self;
   if (on_spare_port_) address.client_port = spare_port(address.ip);
   std::vector<std::string> command = etcd_command(settings_, address, disk_, peer_urls);
@@ -442,7 +455,7 @@ void Supervisor::watch_etcd() {
     throw std::runtime_error("etcd has started, but does not serve");
   }
   follow_certificates();
-  if (report_->state() == Report::SERVING && members_.size() > 1) check_database();
+  if (report_->state() == Report::SERVING) check_database();
   // In a smaller store, the others are no majority without this member and a joiner.
   if (report_->state() == Report::SERVING && members_.size() >= 5) stop_if_hung();
 
@@ -475,7 +488,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   BATON_CHECK(members_.size() == 1 || guard_->is_armed());
   if (now() - started_at_ > kStableAfter) failures_ = 0;
   keep_quorum_large(status);
-  if (!open_to_clients_ && redundant_enough(admin_->count_members(), members_.size())) {
+  if (!open_to_clients_ && !on_spare_port_ && has_enough_members()) {
     open_to_clients_ = true;
     certify_etcd();
   }
@@ -483,6 +496,11 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
     disk_.set_member_count(members_.size());
     disk_.settle();
     settled_ = true;
+  }
+  if (on_spare_port_) {
+    const Survey survey = reports_.survey();
+    const bool may_open = settled_ && has_enough_members() && may_restart_to_open(*report_, survey);
+    awaits_members_ = !may_open && all_know_spare_ports(survey);
   }
   if (settled_ && open_to_clients_ && !was_serving) {
     log::info("serving", {{"cluster", report_->cluster_id()}});
@@ -493,6 +511,10 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
     remove_revoked_at_ = now() + kRemoveRevokedEvery;
   }
   upkeep_->on_status(status, open_to_clients_ && status.leader() != 0);
+}
+
+bool Supervisor::has_enough_members() {
+  return redundant_enough(admin_->count_members(), members_.size());
 }
 
 // A founder has only itself to catch up with, and checked its database while it waited. False: try again.
@@ -506,7 +528,8 @@ bool Supervisor::finish_joining() {
     if (!compare_with_others()) return false;
   }
   disk_.finish_joining();
-  if (on_spare_port_) return false;
+  if (on_spare_port_ && has_enough_members()) awaits_members_ = false;
+  if (on_spare_port_ && !awaits_members_) return false;
   reports_.set_keys({});
   enter(Report::SERVING);
   check_database_at_ = now() + kCheckDatabaseEvery;
@@ -523,7 +546,7 @@ bool Supervisor::compare_with_others() {
     if (survey[i].value_or(Report{}).state() != Report::SERVING) continue;
     any_serves = true;
     try {
-      EtcdAdmin other{members_.others[i].for_clients(), credentials_};
+      EtcdAdmin other{address_to_call(members_.others[i], survey[i].value_or(Report{})), credentials_};
       if (admin_->has_same_keys_as(other, disk_)) return true;
       differs = true;
     } catch (const std::runtime_error& error) {
@@ -555,14 +578,22 @@ void Supervisor::keep_quorum_large(const etcdserverpb::StatusResponse& status) t
   log::warning("the store lists too few members", {{"error", error.what()}});
 }
 
-// A member whose database goes bad while it serves starts over, before others copy the damage.
+// A member whose database goes bad while it serves starts over, before others copy the damage. A lone one has nobody to
+// copy from, so it carries on.
+void Supervisor::on_damage(const std::string& damage) {
+  if (members_.size() > 1) throw std::runtime_error(damage);
+  log::error("this member's database is damaged, and will not start again like this", {{"error", damage}});
+  // The next compaction takes the proof of this away.
+  if (absl::StrContains(damage, Erasures::kHasOtherKeys)) disk_.mark_damaged();
+}
+
 void Supervisor::check_database() {
   if (!damage_.valid()) {
     if (now() < check_database_at_) return;
     check_database_at_ = now();
     damage_ = std::async(std::launch::async, [this] { return admin_->find_damage(disk_); });
   } else if (damage_.wait_for(0s) == std::future_status::ready) {
-    if (const std::string damage = damage_.get(); !damage.empty()) throw std::runtime_error(damage);
+    if (const std::string damage = damage_.get(); !damage.empty()) on_damage(damage);
     check_database_at_ = now() + std::max<Duration>(kCheckDatabaseEvery, kRestPerCheck * (now() - check_database_at_));
   }
 }

@@ -25,9 +25,13 @@ namespace baton::member {
 
 class Supervisor {
  public:
+  // Given the Rewriter's reference as a copy has it and as the store has it now: whether the store has all of the
+  // copy's writes. Terms cannot say, since a store that is founded from old disks uses the same ones again.
+  using Continues = std::function<bool(const Reading& copy, const Reading& store)>;
+
   // If this member founds the store of a new cluster, it commits `first_write` there.
   Supervisor(Members members, const std::filesystem::path& data_directory, EtcdSettings settings,
-             store::Transaction first_write, Rewriter rewriter);
+             store::Transaction first_write, Rewriter rewriter, Continues continues);
 
   void run(const std::function<bool()>& stop_requested);
 
@@ -52,10 +56,12 @@ class Supervisor {
   void guard_database();
   void watch_etcd();
   void on_status(const etcdserverpb::StatusResponse& status);
+  bool has_enough_members();
   bool finish_joining();
   bool compare_with_others();
   bool compare_with_old_copies();
   void keep_quorum_large(const etcdserverpb::StatusResponse& status);
+  void on_damage(const std::string& damage);
   void check_database();
   void stop_if_hung();
   std::vector<std::string> all_peer_urls() const;
@@ -77,6 +83,7 @@ class Supervisor {
   const EtcdSettings settings_;
   const store::Transaction first_write_;
   const Rewriter rewriter_;
+  const Continues continues_;
   Disk disk_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   Revoked revoked_;
@@ -89,6 +96,8 @@ class Supervisor {
 
   // Nothing until the disk has been read.
   std::optional<Report> report_;
+  // Of the copy that the report describes. It has no entry if that copy lacks it, or is damaged.
+  Reading own_past_;
   // While waiting, when no other member last had a leader. Otherwise, when any member last had one.
   Time since_;
   Time complain_at_;
@@ -127,8 +136,10 @@ class Supervisor {
   // So does this.
   std::optional<Upkeep> upkeep_;
   bool open_to_clients_ = false;
-  // etcd serves only this supervisor, at a port that no client knows, and must restart to serve any other.
+  // etcd listens at a port that no client knows, and must restart to serve any.
   bool on_spare_port_ = false;
+  // It is to stay there until enough members have joined.
+  bool awaits_members_ = false;
   security::Edition certificates_edition_;
   Time certify_at_;
   Time read_revoked_at_;
