@@ -6,6 +6,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/log.h"
+#include "control/revocations/names.h"
 #include "security/flags.h"
 #include "security/grpc.h"
 #include "service/service.h"
@@ -33,10 +34,7 @@ struct Flags {
     settings::add_listen_address(app, "--listen", listen, "Where to serve the API")->required();
     settings::add_listen_address(app, "--web", web, "Where to serve the web page");
     settings::add_list(app, "--revoked", revoked, "Refuse these callers: ROLE:NAME, or ROLE:NAME:SERIAL",
-                       [](const std::string& name) {
-                         const bool has_role = security::parse_role(name.substr(0, name.find(':'))).has_value();
-                         return has_role && name.find(':') != std::string::npos ? "" : "it must begin with ROLE:";
-                       });
+                       control::problem_with_revocation);
     security.add_to(app);
     settings::add_standard_flags(app);
   }

@@ -1,9 +1,8 @@
 // The API's calls on revoked certificates. Every controller learns of a revocation through its mirror of the store.
-#include <absl/strings/str_split.h>
-
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/paging.h"
+#include "control/revocations/names.h"
 #include "control/state/keys.h"
 
 namespace baton::control {
@@ -11,25 +10,10 @@ namespace {
 
 // Every host is sent those of hosts and controllers whenever it attaches.
 constexpr size_t kMostRevocations = 1000;
-// X.509 allows a serial number 20 bytes.
-constexpr size_t kLongestSerial = 40;
-
-// As certificates are named. With zeros in front it would match none.
-bool is_serial(std::string_view text) {
-  return !text.empty() && text.size() % 2 == 0 && text.size() <= kLongestSerial && !text.starts_with("00") &&
-         text.find_first_not_of("0123456789ABCDEF") == std::string_view::npos;
-}
 
 absl::Status validate_revocation(const std::string& name) {
-  const std::vector<std::string> parts = absl::StrSplit(name, ':');
-  if (parts.size() < 2 || parts.size() > 3 || !is_valid_name(parts[1]) || (parts.size() == 3 && !is_serial(parts[2]))) {
-    return absl::InvalidArgumentError(
-        "name the certificate as ROLE:NAME, or as ROLE:NAME:SERIAL with what `openssl x509 -serial` prints");
-  }
-  if (Names{"viewer", "operator", "host", "controller"}.contains(parts[0])) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      "the role must be viewer, operator, host or controller; for a certificate of the store, see \"A stolen "
-      "certificate\" in the runbook");
+  const std::string problem = problem_with_revocation(name);
+  return problem.empty() ? absl::OkStatus() : absl::InvalidArgumentError(problem);
 }
 
 absl::StatusOr<Calls::Write> plan_revoke(const Context& context, const Caller& caller,
