@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <cmath>
 #include <set>
 
 #include "cli/error.h"
@@ -125,6 +126,13 @@ void read_devices(Keys& keys, v1::DeviceGroup& devices) {
   devices.set_can_regrow(!behaviour.regrow().empty());
 }
 
+void read_last_resort(Keys& keys, v1::VmPolicy& policy) {
+  policy.set_when_stuck(static_cast<v1::VmPolicy::WhenStuck>(keys.choice("when_stuck", {"wait", "pause", "restart"})));
+  const double longest_pause_ms = std::round(keys.number("longest_pause_s", 60) * 1000);
+  if (policy.when_stuck() == v1::VmPolicy::PAUSE)
+    policy.set_longest_pause_ms(static_cast<uint32_t>(std::min<double>(longest_pause_ms, UINT32_MAX)));
+}
+
 VmGroup read_group(Keys& keys, uint64_t seed) {
   VmGroup group{.name = keys.text("group", ""),
                 .count = keys.count("count", 1),
@@ -135,6 +143,9 @@ VmGroup read_group(Keys& keys, uint64_t seed) {
   if (group.name.empty()) keys.refuse("group", "is missing");
   if (group.count > kMostVmsInGroup) keys.refuse("count", fmt::format("must be at most {}", kMostVmsInGroup));
   if (keys.value("spread", false, "true or false")) group.policy.set_group(group.name);
+  read_last_resort(keys, group.policy);
+  if (keys.text("backend", "simulated") != "simulated")
+    keys.refuse("backend", "must be \"simulated\", since a file names no images; create a real guest with --disk");
   group.spec.set_memory_bytes(keys.bytes("memory_mib", 64, kMiB));
   v1::GuestBehaviour& behaviour = *group.spec.mutable_behaviour();
   behaviour.set_zero_fraction(keys.number("zero_fraction", 0));
