@@ -379,6 +379,29 @@ def test_each_weakening_of_a_real_guests_handover_is_caught(search, mistake, fai
     assert result.failure == failure, result.output
 
 
+def test_a_real_guests_source_may_take_the_next_claim_at_any_time(search):
+    result = search("take_back")
+    assert result.exhaustive_and_clean, result.output
+
+
+# The last four say why a destination opens its disks only after its claim: see journal/taking-the-claim-back.md.
+@pytest.mark.parametrize(
+    "change, failure",
+    [
+        ("RESUMES_ON_A_TIMEOUT", "ran_twice"),
+        ("WAITS_FOR_THE_DESTINATION", "stuck"),
+        ("NEVER_YIELDS", "stuck"),
+        ("NO_WINDOW", "lost_memory"),
+        ("OPENS_DISKS_FIRST ONLY_COUNT_WAITS", "held_up"),
+        ("OPENS_DISKS_FIRST ONLY_COUNT_WRITES", "wrote_twice"),
+        ("OPENS_DISKS_FIRST ONLY_COUNT_WAITS ONLY_COUNT_WRITES NO_WINDOW", "lost_memory"),
+    ],
+)
+def test_each_change_to_taking_the_claim_back_is_caught(search, change, failure):
+    result = search("take_back", *change.split(), cycles=False)
+    assert result.failure == failure, result.output
+
+
 # The second shows that no VM runs twice even if a device is slower than Baton takes it to be.
 @pytest.mark.parametrize("defines", ["", "INTENT_EXPIRES_EARLY ONLY_COUNT_COPIES"])
 def test_power_fencing_survives_late_cuts_silent_devices_and_dying_planners(search, defines):
