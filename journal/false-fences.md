@@ -31,8 +31,8 @@ The rest between them now grows from 1 s to 30 s over eight minutes, with jitter
 
 ## What is left
 
-The guest runs for up to one such rest after the claim, or for 13 s after its agent was cut off. On storage whose locks do not work, both copies can write for that long. A guest that can reach its
-disk but not the claims runs on, and so does one whose `baton-qemu` is of 0.3.0.
+The guest runs for up to one such rest after the claim, or for 13 s after its agent was cut off. On storage whose locks do not work, both copies can write for that long. A guest whose `baton-qemu` is of 0.3.0 runs on.
+So does one that can reach its disk and not the claims, [unless that is because its mount was detached](bugs/detached-storage-hides-a-false-fence.md).
 
 ## The test
 

@@ -47,7 +47,7 @@ baton_library(baton_qemu
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
           console/console.cc console/serial_line.cc
           network/linux_bridge.cc network/open_vswitch.cc shim/shim_link.cc
-  USES baton_qemu_pages baton_log baton_messages baton_qemu_probe baton_storage_folder baton_vfio_live xxhash
+  USES baton_holders baton_qemu_pages baton_log baton_messages baton_qemu_probe baton_storage_folder baton_vfio_live xxhash
        protobuf::libprotobuf)
 add_dependencies(baton_qemu baton_shim)
 

@@ -3,8 +3,9 @@
 
 #include <thread>
 
+#include "base/log.h"
 #include "storage/claim_files.h"
-#include "storage/folder/folder.h"
+#include "storage/holders.h"
 
 namespace baton::qemu {
 namespace {
@@ -20,19 +21,32 @@ constexpr Duration kLookForAnswerEvery = 100ms;
 }  // namespace
 
 ClaimVerdict judge(const claims::Claim& newest, const vm::Standing& process, uint64_t newest_attempt) {
-  const vm::Identity& identity = process.identity();
+  const claims::Holder own = storage::holder_of(process);
   ClaimVerdict verdict = ClaimVerdict::kSuspend;
   for (const claims::Holder& holder : newest.holders()) {
-    if (holder.vm_id() != identity.vm_id()) continue;
+    if (holder.vm_id() != own.vm_id()) continue;
     // A destination may claim a guest and never run it, and the source then takes the next claim.
     const bool was_its_destination =
         holder.epoch() == process.epoch() + 1 && holder.arrived_by() != 0 && holder.arrived_by() <= newest_attempt;
-    if (was_its_destination) return ClaimVerdict::kRunOn;
-    if (holder.lineage() != identity.lineage()) continue;
-    if (holder.first_token() == identity.first_token() || holder.epoch() < process.epoch()) return ClaimVerdict::kRunOn;
-    if (holder.epoch() > process.epoch()) verdict = ClaimVerdict::kEnd;
+    if (was_its_destination || storage::is_same_or_earlier(holder, own)) return ClaimVerdict::kRunOn;
+    if (storage::is_same_lineage(holder, own) && holder.epoch() > own.epoch()) verdict = ClaimVerdict::kEnd;
   }
   return verdict;
+}
+
+void ClaimWatch::keep_storage_open() try {
+  kept_open_ = std::make_shared<const storage::Folder>(storage_);
+} catch (const std::runtime_error& error) {
+  log::warning("cannot open the storage", {{"vm", vm_.value}, {"why", error.what()}});
+}
+
+ClaimWatch::Reading ClaimWatch::read(const storage::Folder& storage, const ClusterId& cluster, const VmName& vm,
+                                     uint64_t known) {
+  storage.require(cluster);
+  const auto [number, text] = storage.series(storage::claims_folder(vm)).newest_claim(known);
+  claims::Claim claim;
+  if (!storage::from_text(text.value_or(""), claim)) return {};
+  return {number, std::move(claim)};
 }
 
 void ClaimWatch::rest(Time now) {
@@ -64,21 +78,21 @@ std::optional<claims::Claim> ClaimWatch::advance(Time now, const ClusterId& clus
   if (now < read_at_) return std::nullopt;
   read_at_ = now + rest_after_read(now);
   is_outdated_ = false;
-  std::packaged_task<Reading()> read([root = storage_, folder = storage::claims_folder(vm_), cluster, known = known_] {
-    try {
-      const storage::Folder storage(root);
-      storage.require(cluster);
-      const auto [number, text] = storage.series(folder).newest_claim(known);
-      claims::Claim claim;
-      if (!storage::from_text(text.value_or(""), claim)) return Reading{};
-      return Reading{number, std::move(claim)};
-    } catch (const std::runtime_error&) {
-      return Reading{};
+  std::packaged_task<Reading()> task([root = storage_, kept_open = kept_open_, vm = vm_, cluster, known = known_] {
+    // The path comes first, since the storage may have been moved.
+    for (const bool by_path : {true, false}) {
+      try {
+        if (by_path) return read(storage::Folder(root), cluster, vm, known);
+        if (kept_open) return read(*kept_open, cluster, vm, /*known=*/0);
+      } catch (const std::runtime_error&) {
+        continue;
+      }
     }
+    return Reading{};
   });
-  std::future<Reading> reading = read.get_future();
+  std::future<Reading> reading = task.get_future();
   try {
-    std::thread(std::move(read)).detach();
+    std::thread(std::move(task)).detach();
     reading_ = std::move(reading);
   } catch (const std::system_error&) {
     return std::nullopt;

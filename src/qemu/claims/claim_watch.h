@@ -13,6 +13,7 @@
 #include "baton/claims.pb.h"
 #include "baton/vm.pb.h"
 #include "hypervisor/ipc/poller.h"
+#include "storage/folder/folder.h"
 
 namespace baton::qemu {
 
@@ -32,6 +33,9 @@ class ClaimWatch {
  public:
   ClaimWatch(std::filesystem::path storage, VmName vm) : storage_(std::move(storage)), vm_(std::move(vm)) {}
 
+  // Call it as the guest's images are opened. The guest keeps those if the storage is detached from its path, and this
+  // then keeps the claims.
+  void keep_storage_open();
   // Its agent has pinged it, or the guest does not run. Nothing that was read before counts.
   void rest(Time now);
   void on_agent_lost(Time now);
@@ -45,10 +49,12 @@ class ClaimWatch {
     std::optional<claims::Claim> claim;
   };
 
+  static Reading read(const storage::Folder& storage, const ClusterId& cluster, const VmName& vm, uint64_t known);
   Duration rest_after_read(Time now);
 
   const std::filesystem::path storage_;
   const VmName vm_;
+  std::shared_ptr<const storage::Folder> kept_open_;
   Time first_read_at_ = kNever;
   Time read_at_ = kNever;
   std::minstd_rand random_{std::random_device{}()};
