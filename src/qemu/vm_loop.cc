@@ -8,6 +8,7 @@
 #include "hypervisor/available_memory.h"
 #include "hypervisor/handover/failure.h"
 #include "hypervisor/shape.h"
+#include "hypervisor/shutdown.h"
 #include "qemu/power_off_note.h"
 
 namespace baton::qemu {
@@ -209,11 +210,17 @@ void VmLoop::tell_never_ran() {
   tell_until_killed(event);
 }
 
+void VmLoop::on_power_button(bool pressed) {
+  machine_->keep_pressing_power_button(pressed);
+  may_obey_until_ = pressed ? kNever : std::min(may_obey_until_, now() + hypervisor::kLongestShutdown);
+}
+
 // If the process just exited, the next agent would take that for a crash, and boot the guest again.
 void VmLoop::tell_powered_off() {
   vm::Event event;
   *event.mutable_powered_off() = handover_.standing();
-  note_power_off(arguments_, handover_.standing());
+  event.mutable_powered_off()->set_obeyed_button(now() < may_obey_until_);
+  note_power_off(arguments_, event.powered_off());
   tell_until_killed(event);
 }
 
@@ -264,6 +271,7 @@ void VmLoop::make_machine(const v1::VmSpec& spec, uint64_t epoch, Bytes promised
     device_port_ = std::make_unique<DevicePort>();
   }
   machine_ = std::make_unique<Machine>(arguments_, spec, epoch, device_port_ ? device_port_->far_end() : -1, incoming);
+  claim_watch_.keep_storage_open();
   if (!spec.qemu().disks().empty()) mark_.emplace(arguments_.image_dir);
   if (device_port_) devices_ = make_devices_(spec, epoch);
 }

@@ -33,7 +33,7 @@ class VmLoop final : private handover::Backend {
   bool starting() const override;
   handover::Sender& sender() override;
   const v1::VmSpec& spec() const override { return machine_->spec(); }
-  void on_power_button(bool pressed) override { machine_->keep_pressing_power_button(pressed); }
+  void on_power_button(bool pressed) override;
 
   void serve();
   void sleep();
@@ -79,6 +79,8 @@ class VmLoop final : private handover::Backend {
   std::optional<MarkRaiser> mark_;
   handover::Handover handover_{*this};
   ClaimWatch claim_watch_{arguments_.image_dir.parent_path(), arguments_.vm};
+  // Until then, a guest that switches itself off is taken to obey its power button.
+  Time may_obey_until_{};
   bool in_pause_ = false;
   bool asking_about_caches_ = false;
   bool pinging_qemu_ = false;
