@@ -366,6 +366,7 @@ Time Destination::advance(Time now, Actions& actions) {
     actions.add(action::Admit{});
     accept_->set_resumable(resumable_);
     accept_->set_claims_first(claims_first_);
+    accept_->set_yields_claim(claims_first_);
     accept_->set_takes_guest_pages(takes_guest_pages_);
     *actions.to_peer(attempt_).mutable_accept() = *accept_;
     actions.add(action::Entered{v1::PHASE_PRECOPY});

@@ -174,6 +174,7 @@ void Source::on_accept(const peer::Accept& accept, Actions& actions) {
   receiver_.set_token(accept.claim_token());
   receiver_.set_registration(accept.registration());
   receiver_.set_claims_first(accept.claims_first());
+  receiver_.set_yields_claim(accept.yields_claim());
   stage_ = Stage::kStarting;
   vm::BeginPrecopy& begin = *actions.to_vm(attempt_).mutable_begin_precopy();
   begin.set_migration(migration_);
