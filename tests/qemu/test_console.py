@@ -82,11 +82,7 @@ def test_its_history_moves_with_it_and_a_session_outlasts_an_agent_a_controller_
             cluster.restart(part)
             session.type(f"echo after $((1 + {number}))\n")
             session.await_text(f"after {1 + number}")
-        # The new agent reports its run in the VM's record, and a restart is refused if that changes after it has looked.
-        restart = ("vm", "restart", "db", "--timeout", "2m")
-        if (first := cluster.run(*restart, status=None)).returncode != 0:
-            assert "may have changed since you looked" in first.stderr
-            cluster.run(*restart)
+        cluster.run("vm", "restart", "db", "--timeout", "2m")
         session.await_text("has been started again")
         cluster.run("vm", "stop", "db", "--force")
         assert session.process.wait() == 0 and "db has stopped" in session.screen()

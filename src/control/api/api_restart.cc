@@ -30,6 +30,8 @@ absl::Status check_restartable(const Parts& parts, const Vm& vm, bool elsewhere)
     return status;
   const Condition condition = parts.views.condition_of(vm);
   using enum Condition;
+  if (condition == kStarting && record.running_run() != 0)
+    return not_yet(fmt::format("the new agent of host {} has yet to report VM {}", vm.owner->name, vm.name));
   if (std::ranges::count(std::array{kHung, kPaused, kHalted, kUnclaimed, kRunning}, condition) == 0)
     return refused("VM {0} is not running; `baton vm show {0}` says what it waits for", vm.name);
   if (!should_run(record)) {
@@ -58,7 +60,7 @@ absl::StatusOr<Calls::Write> plan_restart(Parts& parts, const v1::RestartVmReque
   const Vm* vm = context.fleet.vm(name);
   if (!vm) return no_such_vm(name, context);
   if (absl::Status status = check_restartable(parts, *vm, request.elsewhere()); !status.ok()) return status;
-  if (request.etag() != etag_of(*vm, context)) return has_changed("VM", name);
+  if (!is_unchanged(request.etag(), *vm, context)) return has_changed("VM", name);
   cluster::VmRecord record = vm->record;
   migration::withdraw_restart(record);
   record.set_restart_epoch(record.epoch());

@@ -33,6 +33,11 @@ std::string state_part(const std::string& host, const cluster::Copy& copy, const
                      vm->record.deleting(), owner);
 }
 
+// The timeline, since a rollback begins a generation only once a host has proved it.
+std::string all_but_revision(const Vm& vm, const Context& context) {
+  return fmt::format("{}{:x}-", identity_part(vm, context), context.store.position().timeline());
+}
+
 // The cluster's clock stands still while no controller runs, so by itself it would also take in what was done before
 // an outage. That is left out only if this machine's monotonic clock has timed it.
 bool is_timed_as_older(Duration time, uint64_t steady_clock, uint64_t steady_ms, const Context& context) {
@@ -109,11 +114,9 @@ std::string etag_of(const Host& host, const Context& context) {
   return generation_part(context) + std::to_string(host.record.run());
 }
 
-// The timeline, since a rollback begins a generation only once a host has proved it.
 std::string etag_of(const Vm& vm, const Context& context, const Meanwhile& meanwhile) {
   if (meanwhile.cannot_tell || meanwhile.renewed.contains(vm.name)) return "none";
-  return fmt::format("{}{:x}-{}", identity_part(vm, context), context.store.position().timeline(),
-                     std::min(vm.revision, meanwhile.before));
+  return all_but_revision(vm, context) + std::to_string(std::min(vm.revision, meanwhile.before));
 }
 
 std::string etag_of(const std::string& host, const cluster::Copy& copy, const Context& context,
@@ -129,6 +132,13 @@ std::string etag_of(const std::string& host, const cluster::Copy& copy, const Co
 
 bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context) {
   return etag.starts_with(identity_part(vm, context));
+}
+
+bool is_unchanged(const std::string& etag, const Vm& vm, const Context& context) {
+  const std::string prefix = all_but_revision(vm, context);
+  Revision seen = 0;
+  return etag.starts_with(prefix) && absl::SimpleAtoi(etag.substr(prefix.size()), &seen) && seen >= vm.same_since &&
+         seen <= vm.revision;
 }
 
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& context) {

@@ -40,6 +40,8 @@ absl::StatusOr<Duration> waited_for(const auto& request, const Context& context)
 
 // Whether the etag is one that this VM has had in this generation.
 bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context);
+// Nothing has changed in its record since, except that another agent may have reported the same process.
+bool is_unchanged(const std::string& etag, const Vm& vm, const Context& context);
 // The revision that a Cluster.etag stands for. It is refused if the store has lost that moment, or if the receipts of
 // the calls since may have expired.
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& context);

@@ -8,6 +8,7 @@
 #include <cmath>
 #include <limits>
 
+#include "control/state/canonical_bytes.h"
 #include "control/state/keys.h"
 #include "hypervisor/shape.h"
 #include "migration/ownership/record.h"
@@ -91,6 +92,18 @@ Likeness likeness_of(const v1::VmSpec& spec) {
     hash = XXH3_64bits_withSeed(group.model().data(), group.model().size(), hash);
   }
   return Likeness{hash};
+}
+
+// As each new agent does for the VMs that it has adopted.
+bool only_reports_process(const cluster::VmRecord& before, const cluster::VmRecord& after) {
+  const bool is_report = before.running_run() != after.running_run() || before.started_from() != after.started_from();
+  if (!is_report || before.running_run() == 0 || after.running_run() == 0 || before.epoch() != after.epoch())
+    return false;
+  cluster::VmRecord reported = before;
+  reported.set_running_run(after.running_run());
+  reported.set_started_from(after.started_from());
+  if (reported.has_adopted()) reported.mutable_adopted()->set_run(after.adopted().run());
+  return same(reported, after);
 }
 
 }  // namespace
@@ -400,6 +413,7 @@ void Fleet::apply_vm(const std::string& name, const std::string* value, Revision
   before.Swap(&vm->record);
   if (value) {
     vm->record.ParseFromString(*value);
+    if (!only_reports_process(before, vm->record)) vm->same_since = revision;
     vm->revision = revision;
     vm->size = hypervisor::state_size(vm->record.spec());
     vm->resources = Resources::of(vm->record.spec());
