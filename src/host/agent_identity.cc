@@ -13,6 +13,14 @@ constexpr Bytes kMostSnapshots = 1_MiB;
 // Copies beyond this are listed by name alone, as if they were silent. A controller shows far fewer at once.
 constexpr Bytes kMostSpecs = 4_MiB;
 
+cluster::Copy policy_of(const cluster::VmRecord& record) {
+  cluster::Copy copy;
+  copy.set_vm(record.name());
+  copy.set_vm_id(record.id());
+  *copy.mutable_policy() = record.policy();
+  return copy;
+}
+
 }  // namespace
 
 bool Agent::may_call() const {
@@ -53,7 +61,11 @@ void Agent::on_welcome(const cluster::Welcome& welcome) {
   listed_ = welcome.list_unrecorded() || list_sequence_ > 0 ? std::nullopt : std::optional<std::string>{""};
   if (!welcome.forget_records()) return;
   ports_.observer.on_note({}, "records_forgotten", "the store was restored; attempts end, and VMs keep running");
+  last_resorts_.Clear();
   for (auto& [name, vm] : vms_) {
+    const cluster::VmRecord& record = vm.custody.record();
+    if (facts_.name.is(record.owner()) && record.policy().when_stuck() != v1::VmPolicy::WAIT)
+      *last_resorts_.Add() = policy_of(record);
     vm.custody.forget_record();
     touch(vm);
   }
@@ -160,6 +172,7 @@ void Agent::list_unrecorded() {
     snapshots += Bytes{copy.snapshot().ByteSizeLong()};
     if (snapshots > kMostSnapshots) copy.clear_snapshot();
   }
+  *list.mutable_last_resorts() = last_resorts_;
   const std::string text = list.SerializeAsString();
   if (std::exchange(latest_list_, text) != text) ++list_sequence_;
   list.set_run(facts_.run.value);

@@ -1,7 +1,9 @@
 // Makes one call at a time, and works out the next afresh from what is needed by then.
 #include "storage/claimant.h"
 
+#include "base/check.h"
 #include "storage/claim_files.h"
+#include "storage/holders.h"
 #include "storage/storage_mark.h"
 
 namespace baton::storage {
@@ -15,19 +17,8 @@ constexpr Duration kSlowAfter = PauseTimer::kSlowAfter;
 // then.
 constexpr Duration kCheckAgainAfter = 1s;
 
-// Claims that were written before 0.3.0 have none.
-bool have_first_tokens(const Holder& one, const Holder& other) {
-  return one.first_token() != 0 && other.first_token() != 0;
-}
-
-bool looks_alike(const Holder& one, const Holder& other) {
-  if (have_first_tokens(one, other) && one.first_token() != other.first_token()) return false;
-  return one.vm_id() == other.vm_id() && one.lineage() == other.lineage() && one.epoch() == other.epoch() &&
-         one.arrived_by() == other.arrived_by();
-}
-
 bool is_same_copy(const Holder& one, const Holder& other) {
-  return one.host() == other.host() && looks_alike(one, other);
+  return one.host() == other.host() && is_same_process(one, other);
 }
 
 bool is_same_holder(const Holder& one, const Holder& other) {
@@ -118,6 +109,7 @@ void Claimant::forget_process() {
   if (!unconfirmed_) discard_draft();
   announced_ = false;
   announced_at_ = kNever;
+  named_by_ = 0;
   start_over();
 }
 
@@ -203,15 +195,12 @@ bool Claimant::shares_with(const Holder& destination) const {
 
 bool Claimant::settled() const {
   if (has_calls_left() || awaits_registry()) return false;
+  if (need_ == Need::kTakeBack) return is_met();
   return need_ == Need::kNothing || need_ == Need::kInquire || holds_alone() || obstacle_.has_claimed_by();
 }
 
 bool Claimant::is_overtaken() const {
-  // Its host may have been renamed, and an agent that writes no claims leaves an earlier one standing.
-  const auto is_its_past = [this](const Holder& holder) {
-    const bool is_related = holder.vm_id() == process_->vm_id() && holder.lineage() == process_->lineage();
-    return looks_alike(holder, *process_) || (is_related && holder.epoch() < process_->epoch());
-  };
+  const auto is_its_past = [this](const Holder& holder) { return is_same_or_earlier(holder, *process_); };
   return process_ && obstacle_.has_claimed_by() && !newest_.holders().empty() &&
          std::ranges::none_of(newest_.holders(), is_its_past);
 }
@@ -247,10 +236,13 @@ const Holder* Claimant::powered_off() const {
   return nullptr;
 }
 
+const Holder* Claimant::last_to_claim() const {
+  return inquired_claim().holders().empty() ? nullptr : &inquired_claim().holders(0);
+}
+
 const Holder* Claimant::last_to_run() const {
-  if (inquired_claim().holders().empty()) return nullptr;
-  const Holder& first = inquired_claim().holders(0);
-  return first.arrived_by() == 0 && ends_read_.at(first.token()).never_ran() ? nullptr : &first;
+  const Holder* last = last_to_claim();
+  return last && last->arrived_by() == 0 && ends_read_.at(last->token()).never_ran() ? nullptr : last;
 }
 
 // 0 if the inquiry has found its claim, or there is none left to read.
@@ -295,7 +287,15 @@ bool Claimant::is_met() const {
   if (!process_ || need_ == Need::kNothing) return true;
   if (need_ == Need::kReceive) return announced_;
   if (awaits_shared_claim()) return holds() && !lacks_floor();
+  if (need_ == Need::kTakeBack) return holds_alone() || (current_ && !can_take_back());
   return need_ == Need::kShare ? shares_with(successor_) : may_start() || stale_;
+}
+
+// The destination needs the same number, and will drop its copy. An earlier agent may have taken it already.
+bool Claimant::can_take_back() const {
+  const auto& holders = newest_.holders();
+  if (holders.empty() || !is_process(holders.at(0))) return false;
+  return holders.size() == 1 || (holders.size() == 2 && holders.at(1).claims_first() && holders.at(1).yields_claim());
 }
 
 // An earlier run named an adopted process by another token.
@@ -328,7 +328,15 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
     start_over();
   }
   const Time due = work(now);
+  check_invariants();
   return checking_ && registered() ? std::min(due, check_storage(now)) : due;
+}
+
+// None of these depends on what the storage or a peer says.
+void Claimant::check_invariants() const {
+  BATON_CHECK(process_ || (!announced_ && !journal_to_check_));
+  BATON_CHECK(!process_ || (process_->token() != 0 && registry_.host().is(process_->host())));
+  BATON_CHECK(!announced_ || process_->registration() != 0);
 }
 
 Time Claimant::check_storage(Time now) {
@@ -425,6 +433,7 @@ void Claimant::on_newest(const Result& result) {
   if (std::exchange(number_, result.number) != result.number) ended_.clear();
   newest_ = std::move(claim);
   current_ = read_afresh_ = true;
+  if (holds()) named_by_ = number_;
 }
 
 // One that is damaged, or is missing though it cannot have been deleted, ends the search, which has found nothing.
@@ -454,7 +463,12 @@ void Claimant::read_stop(const Holder& holder) {
 void Claimant::list_own_ends() {
   for (const Exit& exit : std::exchange(exited_, {})) {
     for (const Holder& holder : newest_.holders()) {
-      if (stands_for(holder, exit.process, exit.adopted)) ends_to_write_.push_back({holder, exit.end});
+      // Its host may have been renamed. Its token says that no other process is meant.
+      const bool was_named_elsewhere = exit.adopted && !registry_.host().is(holder.host()) &&
+                                       holder.first_token() != 0 && exit.process.first_token() != 0 &&
+                                       is_same_process(holder, exit.process);
+      if (was_named_elsewhere || stands_for(holder, exit.process, exit.adopted))
+        ends_to_write_.push_back({holder, exit.end});
     }
   }
 }
@@ -596,8 +610,8 @@ const Holder* Claimant::unproven(bool named) const {
   const Holder* first = nullptr;
   for (const Holder& holder : holders) {
     // That destination needs the very number that this claim takes.
-    const bool is_shut_out = resumes() && named && holder.claims_first();
-    if (is_process(holder) || is_shut_out || has_ended(holder)) continue;
+    const bool loses = (resumes() || need_ == Need::kTakeBack) && named && holder.claims_first();
+    if (is_process(holder) || loses || has_ended(holder)) continue;
     // One of this host goes first, since a fence of its run may show that it is this very process.
     if (!first || holder.host() == process_->host()) first = &holder;
   }
@@ -607,8 +621,7 @@ const Holder* Claimant::unproven(bool named) const {
 // If not, it finds the copy stale or begins a call. An end is read only after the proof that it has come, since a host
 // writes how a process ended before it gives any other proof.
 bool Claimant::may_resume() {
-  // Its host may have been renamed.
-  const auto is_this_copy = [this](const Holder& holder) { return looks_alike(holder, *process_); };
+  const auto is_this_copy = [this](const Holder& holder) { return is_same_process(holder, *process_); };
   const bool named = std::ranges::any_of(newest_.holders(), is_this_copy);
   for (const Holder& other : newest_.holders()) {
     if (is_this_copy(other) || (named && other.claims_first())) continue;
@@ -629,8 +642,18 @@ bool Claimant::may_resume() {
   return true;
 }
 
+// An agent may adopt a process before it has seen any record of it.
+void Claimant::inherit_description() {
+  for (const Holder& earlier : newest_.holders()) {
+    if (process_->has_spec() || !earlier.has_spec() || !is_same_process(earlier, *process_)) continue;
+    *process_->mutable_spec() = earlier.spec();
+    *process_->mutable_earlier_lineages() = earlier.earlier_lineages();
+  }
+}
+
 void Claimant::try_to_claim() {
   const bool named = std::ranges::any_of(newest_.holders(), [&](const Holder& each) { return is_process(each); });
+  inherit_description();
   if (need_ == Need::kTakeOver && !named) {
     current_ = false;
     return on_obstacle(storage_obstacle("the newest claim does not name the copy that has arrived"));
@@ -642,6 +665,8 @@ void Claimant::try_to_claim() {
   // A source whose storage fails should not be left with a claim that may yet appear.
   if (need_ == Need::kShare && !has_draft_of(claim_to_write())) return write_draft();
 
+  // A claim follows one that has been read, and leaves out no process without proof.
+  BATON_CHECK(current_ && !unconfirmed_ && !stale_ && !lacks_floor() && !unproven(named));
   registry_.sign(*process_);
   unconfirmed_ = claim_to_write();
   write_claim();
@@ -664,6 +689,7 @@ void Claimant::prove_ended(const Holder& holder) {
 }
 
 void Claimant::write_claim() {
+  check_own_claim(*unconfirmed_, registry_.host().value);
   const uint64_t number = next_number();
   const std::string path = numbered(claims_folder(vm_), number);
   const bool is_drafted = has_draft_of(*unconfirmed_);

@@ -41,6 +41,8 @@ class Claimant {
     kResumeIfNeverRun,
     // To be named alone, by the claim after the shared one, before a destination runs the VM.
     kTakeOver,
+    // The same, by a real guest's source that has given up, unless its destination has been first.
+    kTakeBack,
     // To be named together with the destination.
     kShare,
   };
@@ -114,10 +116,17 @@ class Claimant {
   bool is_overtaken() const;
   // No claim is made until the folder has passed check_marks().
   bool doubts_marks() const { return guest_to_check_ != nullptr; }
+  // A destination's source has taken the claim after the shared one, so this copy can never run.
+  bool is_shut_out() const {
+    return need_ == Need::kTakeOver && named_by_ != 0 && named_by_ < number_ && !holds() && !newest_.holders().empty();
+  }
   bool has_inquired() const { return need_ == Need::kInquire && is_met(); }
   // Once it has: the process of that claim whose guest switched itself off, or null.
   const claims::Holder* powered_off() const;
-  // Likewise, that claim's only process or its source, unless that failed to start.
+  // Likewise, whether that guest did so after its power button had been pressed.
+  bool obeyed_button() const { return powered_off() && ends_read_.at(powered_off()->token()).obeyed_button(); }
+  // Likewise, that claim's only process or its source; and the same, unless that failed to start.
+  const claims::Holder* last_to_claim() const;
   const claims::Holder* last_to_run() const;
   // Likewise: has the storage say that the guest has been stopped since that claim, unless the record is older.
   void record_stop(const cluster::VmRecord& record);
@@ -161,6 +170,7 @@ class Claimant {
   bool is_met() const;
   bool resumes() const { return need_ == Need::kResume || need_ == Need::kResumeIfNeverRun; }
   bool awaits_shared_claim() const { return need_ == Need::kSeeShared || need_ == Need::kPrepareTakeOver; }
+  bool can_take_back() const;
   bool is_turned_away() const;
   bool doubts_disks() const;
   bool awaits_registry() const { return dropped_ && !registry_.is_up_to_date(); }
@@ -174,6 +184,7 @@ class Claimant {
   bool has_ended(const claims::Holder& holder) const;
   void forget_process();
   void start_over();
+  void check_invariants() const;
   Time check_storage(Time now);
   Time work(Time now);
   void take_step();
@@ -199,6 +210,7 @@ class Claimant {
   bool must_keep_earlier_claims() const;
   void raise(const char* name, uint64_t size, uint64_t& known);
   void delete_old_claims();
+  void inherit_description();
   void try_to_claim();
   const claims::Holder* unproven(bool named) const;
   bool may_resume();
@@ -245,6 +257,8 @@ class Claimant {
   uint64_t floor_ = 0;
   uint64_t kept_ = 0;
   uint64_t expected_number_ = 0;
+  // The last claim that was read and named the process.
+  uint64_t named_by_ = 0;
   // The last search from that number has failed.
   bool doubts_expected_ = false;
   // That claim is recent enough to act on.

@@ -2,6 +2,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 
+#include "migration/ownership/generations.h"
+#include "migration/ownership/record.h"
 #include "tests/migration/script.h"
 
 namespace baton::migration {
@@ -131,6 +133,23 @@ TEST_F(GuestFromAnOlderSource, IsClaimedOnlyOnceItRuns) {
   EXPECT_THAT(host.vm("running { epoch: 6 arrived_by: 3 }"), ElementsAre("peer running", "store CLAIM"));
 }
 
+TEST(GuestWhoseSourceTookTheClaim, IsDroppedThoughItsLinkIsDown) {
+  GuestsHost host{"b"};
+  host.accept(/*claims_first=*/true);
+  ASSERT_TRUE(host.frame().accept().yields_claim());
+  host.files()["vms/vm/1"] = kSource + destination(host.frame().accept().claim_token(), "claims_first: true");
+  host.attempt_is("ARMED");
+  host.peer("turn_request { number: 1 budget_us: 300000 }");
+  host.peer("finish { seal { step: 9 digest: 42 } stream_ends: [0, 0] }");
+  host.vm("verified { step: 9 digest: 42 }");
+  host.storage().hung = true;
+  host.peer(kGrant);
+  host.link_down();
+  host.attempt_is("ASKED");
+  host.files()["vms/vm/2"] = kSource;
+  EXPECT_THAT(host.storage_returns(), ElementsAre("peer abort", "kill"));
+}
+
 TEST(GuestsTurn, WaitsUntilTheDestinationCanSayHowLongAClaimTakes) {
   GuestsHost host{"b"};
   host.accept(/*claims_first=*/true);
@@ -153,6 +172,13 @@ TEST(AdoptedGuest, ThatNeverRanIsEndedOnlyOnceTheStorageSaysSo) {
   host.storage().hung = true;
   EXPECT_THAT(host.vm("never_ran { epoch: 6 arrived_by: 3 }"), IsEmpty());
   EXPECT_THAT(host.storage_returns(), ElementsAre("kill"));
+  EXPECT_THAT(host.files()["vms/vm/ended-b-7"], HasSubstr("never_ran"));
+}
+
+TEST(AdoptedGuest, ThatNeverRanSaysSoAlsoOfAClaimUnderItsHostsFormerName) {
+  GuestsHost host{"renamed", /*adopted=*/true};
+  host.files()["vms/vm/1"] = destination(7, "first_token: 7");
+  host.vm("never_ran { epoch: 6 arrived_by: 3 identity { first_token: 7 } }");
   EXPECT_THAT(host.files()["vms/vm/ended-b-7"], HasSubstr("never_ran"));
 }
 
@@ -227,6 +253,51 @@ TEST_F(GivenUpGuest, ResumesIfAnOlderDestinationSaysThatItHadNoGrant) {
   EXPECT_THAT(is_refused("ending { never_granted: true }"), ElementsAre("vm reinstate"));
 }
 
+class GuestWithASilentDestination : public testing::Test {
+ protected:
+  Transcript waits(Duration time) {
+    host.vm("found { epoch: 5 gave_up_to: 3 }");
+    host.attempt_is("ASKED");
+    return host.wait(time);
+  }
+
+  GuestsHost host{"a", /*adopted=*/true};
+  const std::string shared = kSource + destination(7, "claims_first: true yields_claim: true");
+};
+
+TEST_F(GuestWithASilentDestination, ResumesOnceItHasTakenTheNextClaimAndTheStoreHasHeard) {
+  host.files()["vms/vm/1"] = shared;
+  EXPECT_THAT(waits(5s), ElementsAre("store ASK"));
+  EXPECT_FALSE(host.files().contains("vms/vm/2"));
+  ASSERT_THAT(host.wait(1s), testing::Contains("store CLOSE"));
+  EXPECT_THAT(host.files()["vms/vm/2"], HasSubstr("host: \"a\""));
+  cluster::VmRecord record = host.custody().record();
+  ASSERT_TRUE(apply_change(record, HostName{"a"}, RunNumber{1}, host.change()));
+  EXPECT_THAT(host.record_is("owner: 'a' epoch: 5 ending { " + record.ending().ShortDebugString() + " }"),
+              ElementsAre("vm reinstate"));
+}
+
+TEST_F(GuestWithASilentDestination, WaitsIfThatHasClaimedIt) {
+  host.files()["vms/vm/1"] = shared;
+  host.files()["vms/vm/2"] = destination(7);
+  EXPECT_THAT(waits(1min), ElementsAre("store ASK"));
+  EXPECT_FALSE(host.files().contains("vms/vm/3"));
+  EXPECT_EQ(host.custody().claim_obstacle().why(), "");
+}
+
+TEST_F(GuestWithASilentDestination, WaitsIfThatIsOfAnEarlierRelease) {
+  host.files()["vms/vm/1"] = kSource + destination(7, "claims_first: true");
+  EXPECT_THAT(waits(1min), ElementsAre("store ASK"));
+  EXPECT_FALSE(host.files().contains("vms/vm/2"));
+}
+
+TEST_F(GuestWithASilentDestination, LeavesItTheClaimWhileNoControllerCouldLetItResume) {
+  host.files()["vms/vm/1"] = shared;
+  host.facts().attached = false;
+  waits(1min);
+  EXPECT_FALSE(host.files().contains("vms/vm/2"));
+}
+
 TEST(SwitchedOffGuest, IsEndedOnlyOnceTheStorageSaysSo) {
   GuestsHost host{"a", /*adopted=*/true};
   host.files()["vms/vm/1"] = kSource;
@@ -234,6 +305,19 @@ TEST(SwitchedOffGuest, IsEndedOnlyOnceTheStorageSaysSo) {
   EXPECT_THAT(host.vm("powered_off { epoch: 5 }"), IsEmpty());
   EXPECT_THAT(host.storage_returns(), ElementsAre("kill"));
   EXPECT_THAT(host.files()["vms/vm/ended-a-6"], HasSubstr("powered_off"));
+}
+
+// Expected to fail: only the dead host knew (journal/bugs/switched-off-guest-boots-again.md).
+TEST(SwitchedOffGuest, StaysOffIfItsHostDiesWithoutReachingTheStorageOrAController) {
+  GuestsHost host{"a", /*adopted=*/true};
+  host.files()["vms/vm/1"] = kSource;
+  host.storage().hung = true;
+  host.facts().attached = false;
+  host.vm("powered_off { epoch: 5 }");
+  GuestsHost next{"b"};
+  next.files().insert(host.files().begin(), host.files().end());
+  const Transcript transcript = next.record_is("owner: 'b' first_epoch: 4 epoch: 6");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(transcript, ElementsAre("store POWERED_OFF")), "store RECOVER");
 }
 
 TEST(RecoveredGuest, BootsUnlessTheLastThingThatHappenedWasAStop) {
@@ -266,10 +350,10 @@ class GuestWhoseRestartFailed : public testing::Test {
       host.files()[fmt::format("vms/vm/ended-a-{}", number)] = number == 1 ? "" : "never_ran: true";
     }
   }
-  Transcript is_recovered() {
+  Transcript is_recovered(const std::string& more = "") {
     add_claims(recovering);
     return recovering.record_is(
-        "id: 1 owner: 'a' epoch: 4 lineage: 9 backed_up { lineages: 0 epoch: 4 stopped: true }");
+        "id: 1 owner: 'a' epoch: 4 lineage: 9 backed_up { lineages: 0 epoch: 4 stopped: true } " + more);
   }
 
   GuestsHost recovering{"a"};
@@ -302,8 +386,7 @@ TEST_F(GuestWhoseRestartFailed, StaysOffIfItsHostHeardOfTheStopOnlyLater) {
   EXPECT_THAT(is_recovered(), ElementsAre("store POWERED_OFF"));
 }
 
-// Expected to fail: the lost store had the only trace of the stop
-// (journal/bugs/recover-reads-only-the-newest-claim.md).
+// The storage has no trace of the stop, which a controller has kept.
 TEST_F(GuestWhoseRestartFailed, StaysOffIfItWasStoppedWhileItsHostCouldNotWrite) {
   GuestsHost host{"a"};
   add_claims(host);
@@ -312,8 +395,12 @@ TEST_F(GuestWhoseRestartFailed, StaysOffIfItWasStoppedWhileItsHostCouldNotWrite)
   host.storage().hung = true;
   host.record_is(record + "power: OFF");
   recovering.files().insert(host.files().begin(), host.files().end());
-  const Transcript transcript = is_recovered();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(transcript, ElementsAre("store POWERED_OFF")), "store RECOVER");
+  EXPECT_THAT(is_recovered("later_stop { " + stop_in(host.custody().record())->ShortDebugString() + " }"),
+              ElementsAre("store POWERED_OFF"));
+}
+
+TEST_F(GuestWhoseRestartFailed, BootsIfItRanAfterTheStopThatAControllerHasKept) {
+  EXPECT_THAT(is_recovered("later_stop { lineages: 0 epoch: 4 stopped: true }"), ElementsAre("store RECOVER"));
 }
 
 // It had claim 1, and another VM of its name has had the next two.

@@ -7,6 +7,7 @@
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
 #include "hypervisor/backends.h"
+#include "hypervisor/shutdown.h"
 #include "migration/ownership/record.h"
 #include "qemu/settings/levels.h"
 
@@ -20,8 +21,6 @@ constexpr int kEarlierRunsKept = 16;
 // So that runs' numbers go on rising after a restore.
 constexpr uint64_t kRunsForEachGeneration = 1'000'000'000'000;
 constexpr uint64_t kLargestStepBetweenRuns = 1'000'000'000;
-// systemd cuts the power of a machine whose shutdown has taken this long.
-constexpr Duration kLongestShutdown = 30min;
 
 // A host that keeps trying must not fill the log.
 constexpr Duration kNoteRefusalEvery = 1s;
@@ -48,14 +47,16 @@ bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, R
 }
 
 // Nothing tells a late answer to a drain's order from a guest that switches itself off, except how late it is.
+// The process that pressed the button knows that. The time of the report stands in for the word of any other.
 bool has_switched_itself_off(const cluster::VmRecord& record, const cluster::Change& change, const Context& context) {
   const bool is_off = change.kind() == cluster::Change::POWERED_OFF || change.guest_powered_off();
   const bool was_left_running = record.power() == cluster::VmRecord::ON && record.running_run() != 0;
-  if (!is_off || !was_left_running || !migration::is_asked_to_shut_down(record)) return false;
+  if (!is_off || change.obeyed_button() || !was_left_running || !migration::is_asked_to_shut_down(record)) return false;
   return std::ranges::none_of(context.fleet.migrations_of_vm(record.name()), [&](const std::string& name) {
     const cluster::MigrationRecord& order = context.fleet.migration(name)->record;
     return order.ends_epoch() != 0 &&
-           (!is_finished(order.migration()) || context.clock.since(order.finished().cluster_ms()) < kLongestShutdown);
+           (!is_finished(order.migration()) ||
+            context.clock.since(order.finished().cluster_ms()) < hypervisor::kLongestShutdown);
   });
 }
 
@@ -197,6 +198,8 @@ bool HostWrites::may_journal(const Author& author, const std::string& vm, const 
 
 void HostWrites::change(Author author, cluster::ChangeRequest request, Done done) {
   if (!may_journal(author, request.vm(), request.change().arrival())) return done(std::nullopt);
+  if (request.change().has_spec() && !validate(request.change().spec(), context_.options).ok())
+    request.mutable_change()->clear_spec();
   const Vm* vm = context_.fleet.vm(request.vm());
   if (vm && could_soon_hand_over(vm->record, request.change())) return done(std::nullopt);
   try_change({std::move(author), std::move(request), std::move(done)},
@@ -242,7 +245,7 @@ bool HostWrites::could_soon_hand_over(const cluster::VmRecord& record, const clu
 bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const {
   if (has_switched_itself_off(record, change, context_)) migration::withdraw_restart(record);
   if (ends_shutdown(record, change) && context_.fleet.vm(record.name()) && next_owner_(record) &&
-      migration::finish_shutdown(record, author.host, author.run, change))
+      migration::finish_shutdown(record, author.host, change))
     return true;
   const Vm* vm = change.kind() == cluster::Change::RECOVER ? context_.fleet.vm(record.name()) : nullptr;
   const bool is_sent_away = record.restart_elsewhere() && migration::is_to_restart(record);
@@ -251,8 +254,8 @@ bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cl
     const char* why =
         is_sent_away ? "an operator had it restarted elsewhere" : "its process ended while the host was cordoned";
     const bool leaves = next->name == migration::restart_destination(record)
-                            ? migration::restart_elsewhere(record, author.host, author.run, change)
-                            : migration::decline_restart(record, author.host, author.run, change, why);
+                            ? migration::restart_elsewhere(record, author.host, change)
+                            : migration::decline_restart(record, author.host, change, why);
     if (leaves) return true;
   }
   if (!migration::apply_change(record, author.host, author.run, change)) return false;

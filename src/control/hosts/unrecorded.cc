@@ -24,6 +24,8 @@ constexpr int kMostCopiesStored = 1000;
 // Controllers start again after a restore, and hosts that are well have reported this long afterwards.
 constexpr Duration kTimeToReport = 8s;
 constexpr size_t kMostHostsNamed = 10;
+// A host may be given an earlier name again.
+constexpr int kMostFormerNames = 8;
 
 // A stored list is in order of name.
 const cluster::Copy* find_listed(const Host& host, const std::string& vm, const Context& context) {
@@ -33,11 +35,18 @@ const cluster::Copy* find_listed(const Host& host, const std::string& vm, const 
   return copy != copies.end() && copy->vm() == vm ? &*copy : nullptr;
 }
 
-bool has_order_to_end(const cluster::UnrecordedCopies& list, const cluster::Copy& copy, const Context& context) {
-  return list.generation() == context.store.position().generation() &&
-         std::ranges::any_of(list.orders_to_end(), [&](const cluster::Copy& order) {
-           return order.vm() == copy.vm() && migration::is_same_copy(order, copy);
-         });
+// The copy keeps its order if its host is renamed.
+bool has_order_to_end(const Host& host, const cluster::Copy& copy, const Context& context) {
+  const Host* name = &host;
+  for (int step = 0; name && step < kMostFormerNames; ++step, name = context.fleet.host(name->record.former().host())) {
+    const auto is_for_it = [&](const cluster::Copy& order) {
+      return order.vm() == copy.vm() && migration::is_same_copy(order, copy);
+    };
+    if (name->unrecorded.generation() == context.store.position().generation() &&
+        std::ranges::any_of(name->unrecorded.orders_to_end(), is_for_it))
+      return true;
+  }
+  return false;
 }
 
 // A controller that was cut off may still hold a list, after its host has given another controller a newer one.
@@ -66,6 +75,11 @@ std::string sign_of_unlisted_copies(const std::string& except, const Context& co
         name);
   }
   return "";
+}
+
+const v1::VmPolicy* last_policy_in(const cluster::CopyList& list, const cluster::VmRecord& record) {
+  const auto vm = std::ranges::find(list.last_resorts(), record.id(), &cluster::Copy::vm_id);
+  return vm != list.last_resorts().end() && vm->vm() == record.name() ? &vm->policy() : nullptr;
 }
 
 bool rests_on_owners_word(const cluster::VmRecord& record) {
@@ -282,6 +296,7 @@ void UnrecordedLists::on_list(const Host& host, const cluster::CopyList& list) {
   cluster::CopyList& kept = pending_[&host] = {};
   kept.set_run(list.run());
   kept.set_sequence(list.sequence());
+  *kept.mutable_last_resorts() = list.last_resorts();
   for (const cluster::Copy& copy : list.copies()) {
     const bool in_order = kept.copies().empty() || kept.copies().rbegin()->vm() < copy.vm();
     if (in_order && is_well_formed(copy, context_.options)) *kept.add_copies() = copy;
@@ -371,7 +386,7 @@ void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& 
     const Vm* vm = context_.fleet.vm(copy.vm());
     if (!vm || !(copy.silent() || migration::may_adopt(vm->record, present, host.name, copy))) continue;
     may_run_here.insert(vm->name);
-    if (has_order_to_end(host.unrecorded, copy, context_)) continue;
+    if (has_order_to_end(host, copy, context_)) continue;
     if (copy.silent() || !copy.has_snapshot() || awaits_owner(host, copy, context_) || is_full()) continue;
     cluster::VmRecord record = vm->record;
     migration::make_current(record, present, context_.new_id());
@@ -383,7 +398,7 @@ void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& 
   for (const Vm* vm : host.vms) {
     if (vm->owner != &host || context_.is_current(vm->record) || may_run_here.contains(vm->name) || is_full()) continue;
     cluster::VmRecord record = vm->record;
-    record.set_missing_in(present.generation());
+    migration::mark_missing(record, present.generation(), last_policy_in(list, record));
     if (vm->record.missing_in() != present.generation()) swap_in(transaction, vm->record, vm->revision, record);
   }
 }
@@ -408,7 +423,7 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
     // An agent that has restarted no longer knows it.
     if (!copy.has_policy() && stored && stored->has_policy() && stored->vm_id() == copy.vm_id())
       *copy.mutable_policy() = stored->policy();
-    copy.set_end(has_order_to_end(host.unrecorded, copy, context_));
+    copy.set_end(has_order_to_end(host, copy, context_));
     bytes += copy.ByteSizeLong();
     if (bytes > kBytesInOneWrite || record.copies_size() == kMostCopiesStored) {
       // Only for the first report's sake, or any host that is ever taken over could hold up every new name. Its copies

@@ -134,7 +134,7 @@ class Steering {
     migration::discard_attempts(vm_);
     renew_choice();
     const uint64_t generation = context_.store.position().generation();
-    if (is_fenced(vm_.owner())) vm_.set_missing_in(generation);
+    if (is_fenced(vm_.owner())) migration::mark_missing(vm_, generation, /*owners_policy=*/nullptr);
     course_.erase_vm = vm_.deleting() && (vm_.owner().empty() || vm_.missing_in() == generation);
     // One that has no owner had been ended already.
     if (course_.erase_vm && !vm_.owner().empty() && !sign_of_running_elsewhere(vm_, context_).empty()) {

@@ -138,8 +138,11 @@ std::string Views::wait_after_restore(const Vm& vm) const {
   }
   return fmt::format(
       "the store was restored, and no host has said that it runs the VM. It may run on one that is away, "
-      "or that joined after the backup. If it runs nowhere, `baton vm recover {}`",
-      vm.name);
+      "or that joined after the backup. If it runs nowhere, `baton vm recover {}`{}",
+      vm.name,
+      migration::loses_last_resort(vm.record)
+          ? ". Its --when-stuck may have been withdrawn since the backup, so set that again afterwards if you want it"
+          : "");
 }
 
 v1::Vm Views::of(const Vm& vm) const {

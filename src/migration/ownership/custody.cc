@@ -95,6 +95,7 @@ void Custody::forget_record() {
   recovering_.reset();
   abandon_start();
   found_pause_ = {};
+  take_back_at_ = {0, kNever};
   journal_.drop_answer();
   // A restored store gives out epochs and attempts' numbers again.
   newest_epoch_started_ = failed_epoch_ = joined_ = withheld_ = reinstated_ = 0;
@@ -159,12 +160,13 @@ void Custody::on_guest_gone(const vm::Event& event, Actions& actions) {
   if (event.has_never_ran()) return record_never_ran(event.attempt());
   actions.note("guest_powered_off");
   powered_off_ = event.powered_off();
-  record_powered_off();
+  record_powered_off(powered_off_->obeyed_button());
 }
 
-void Custody::record_powered_off() {
+void Custody::record_powered_off(bool obeyed_button) {
   claims::End end;
   end.set_powered_off(true);
+  end.set_obeyed_button(obeyed_button);
   claim_.record_end(end);
 }
 
@@ -246,8 +248,9 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   BATON_CHECK(has_process() || (!source_ && !destination_));
   const Time attempt_due = advance_attempt(now, flow, actions);
   const bool had_attempt = source_ || destination_;
-  wants_to_resume_ = wants_to_start_ = false;
+  wants_to_resume_ = wants_to_start_ = wants_claim_back_ = false;
   Wish wish = reconcile(now, actions);
+  follow_power_button(actions);
   if (!wish) wish = release(actions);
   const Time claim_due = advance_claim(now, actions);
   // The VM must not be listed as running meanwhile.
@@ -262,7 +265,9 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
 
   const bool attempt_began = !had_attempt && (source_ || destination_);
   const Time start_due = !has_process() && now < no_start_before_ ? no_start_before_ : kNever;
-  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due, journal_due});
+  const Time take_back_due = given_up() && now < take_back_at_.second ? take_back_at_.second : kNever;
+  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due, journal_due,
+                   take_back_due});
 }
 
 Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
@@ -295,7 +300,8 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
 
 Time Custody::advance_destination(Time now, Actions& actions) {
   const bool open = record_holds(destination_->attempt());
-  if (!open || record().attempt().state() == cluster::Attempt::ASKED) {
+  const bool is_asked = !open || record().attempt().state() == cluster::Attempt::ASKED;
+  if (is_asked) {
     // Rule 5: a destination that is asked and holds no grant refuses.
     destination_->drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "no grant arrived from the source"),
                        actions);
@@ -303,6 +309,9 @@ Time Custody::advance_destination(Time now, Actions& actions) {
   if (open) destination_->on_record(record().attempt(), actions);
   destination_->on_claim(claim_.receiver(), claim_.obstacle().why(), actions);
   if (claim_.holds_alone()) destination_->on_claimed(actions);
+  // Its source takes the claim only once it has asked.
+  if (is_asked && claim_.is_shut_out())
+    destination_->drop_for_storage("too late with its claim, which the source has taken", actions);
   if (needs_storage_soon() && claim_.stays_unready(now, kTurnWaitsForStorage))
     destination_->drop_for_storage(claim_.obstacle().why(), actions);
   const Time due = destination_->advance(now, actions);
@@ -341,8 +350,10 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   change.set_attempt(attempt);
   if (kind == Change::REMOVE || kind == Change::STOPPED || kind == Change::POWERED_OFF)
     change.set_epoch(record().epoch());
-  if (kind == Change::STOPPED && powered_off_ && record_describes(*powered_off_))
+  if (kind == Change::STOPPED && powered_off_ && record_describes(*powered_off_)) {
     change.set_guest_powered_off(powered_off_->epoch() == record().epoch());
+    change.set_obeyed_button(change.guest_powered_off() && powered_off_->obeyed_button());
+  }
   if (kind == Change::STARTED || kind == Change::CLAIM || (kind == Change::RELEASE && owns())) {
     change.set_epoch(standing_.epoch());
     change.set_started_from(standing_.from());

@@ -100,7 +100,7 @@ class Custody {
   // For the record's attempt, when the process has given up or is gone.
   Change settle_attempt() const;
   bool grant_is_withheld() const;
-  void record_powered_off();
+  void record_powered_off(bool obeyed_button = false);
   void record_never_ran(uint64_t attempt);
   Time advance_attempt(Time now, const Flow& flow, Actions& actions);
   Time advance_destination(Time now, Actions& actions);
@@ -114,7 +114,8 @@ class Custody {
   Wish leave_unrecorded(Actions& actions);
   void take_off_list();
   Wish as_owner(Time now, Actions& actions);
-  void follow_power(Time now, Actions& actions);
+  void follow_restart(Time now, Actions& actions);
+  void follow_power_button(Actions& actions);
   void follow_power_cut(Actions& actions);
   Wish release(Actions& actions);
   Wish report_start() const;
@@ -130,7 +131,9 @@ class Custody {
   claims::Holder holder(uint64_t epoch, uint64_t arrived_by) const;
   claims::Holder successor() const;
   void recognize(const vm::Standing& standing);
-  bool has_unrecorded_stop() const;
+  void describe_guest_in(claims::Holder& holder) const;
+  Wish correct_record() const;
+  Wish correct_spec() const;
   Wish leave_trace_of_stop();
   bool awaits_claim(const Change& change) const;
   Wish notice_of(Change waiting) const;
@@ -144,6 +147,8 @@ class Custody {
   Wish start_once_claimed(Actions& actions);
   void note_disks();
   void abandon_start();
+  // While the record has the attempt that the process gave up to.
+  Wish await_destination(Time now);
   void resume_once_claimed(Time now, Actions& actions);
   void kill(std::string_view why, Actions& actions);
   bool renounce(uint64_t attempt, Actions& actions);
@@ -211,9 +216,13 @@ class Custody {
   uint64_t failed_epoch_ = 0;
   bool journal_is_old_ = false;
   std::string trouble_;
-  // As the process was last told.
+  // As the process was last told. Absent if that is not known.
   std::optional<bool> presses_power_button_;
   bool power_is_cut_ = false;
+  // When a real guest's source stops waiting for the destination of this attempt, and whether it has as of the last
+  // `advance`.
+  std::pair<uint64_t, Time> take_back_at_{0, kNever};
+  bool wants_claim_back_ = false;
   // The attempt whose copy of a real guest never ran here, until another begins.
   uint64_t never_ran_ = 0;
 

@@ -5,7 +5,9 @@
 #include "migration/ending.h"
 #include "migration/ownership/custody.h"
 #include "migration/ownership/record.h"
+#include "migration/ownership/recovered_guest.h"
 #include "qemu/settings/settings.h"
+#include "storage/holders.h"
 
 namespace baton::migration {
 
@@ -16,11 +18,8 @@ namespace {
 // The requests about locks that QEMU 10.0 makes in a pause for each disk: to give it up, and to take it over.
 constexpr int kLocksToLeave = 4;
 constexpr int kLocksToArrive = 10;
-
-// `vm recover` leaves a real guest's at 0, until it is stopped or started.
-bool is_as_recovered(const cluster::VmRecord& record) {
-  return record.first_epoch() == 0;
-}
+// A destination that is alive has refused by then, if its storage is what holds it up.
+constexpr Duration kWaitForDestination = 6s;
 
 }  // namespace
 
@@ -31,7 +30,8 @@ Time Custody::advance_claim(Time now, Actions& actions) {
   claim_.expect_shared_claim(destination_ ? destination_->shared_claim() : 0);
   claim_.set_reported_ends(record().leftovers());
   // Only a record from a backup can be older than another VM's claim on its name.
-  claim_.look_back_for(is_as_recovered(record()) ? record().id() : 0, record().backed_up().stopped());
+  const bool is_from_backup = is_as_recovered(record()) || record().backed_up().has_spec();
+  claim_.look_back_for(is_from_backup ? record().id() : 0, was_stopped_before_recovery(record()));
   const Need need = claim_needed();
   const bool has_successor = need == Need::kShare || need == Need::kResume || need == Need::kResumeIfNeverRun;
   const bool had_calls_left = claim_.has_calls_left();
@@ -73,7 +73,7 @@ Need Custody::claim_needed() const {
   if (process_ == Process::kIncoming) return claim_needed_to_arrive();
   if (process_ != Process::kHeld || !claim_.knows_process()) return Need::kNothing;
   if (given_up()) {
-    if (!wants_to_resume_) return Need::kNothing;
+    if (!wants_to_resume_) return wants_claim_back_ ? Need::kTakeBack : Need::kNothing;
     // A real guest writes to its disks as soon as it runs, and a destination may claim only then.
     const bool needs_proof =
         hypervisor::is_real_guest(record().spec()) && may_have_run_elsewhere(record(), standing_.gave_up_to());
@@ -114,7 +114,15 @@ claims::Holder Custody::holder(uint64_t epoch, uint64_t arrived_by) const {
   holder.set_lineage(record().lineage());
   holder.set_epoch(epoch);
   holder.set_arrived_by(arrived_by);
+  describe_guest_in(holder);
   return holder;
+}
+
+void Custody::describe_guest_in(claims::Holder& holder) const {
+  if (!hypervisor::is_real_guest(record().spec())) return;
+  *holder.mutable_spec() = record().spec();
+  holder.mutable_spec()->DiscardUnknownFields();
+  *holder.mutable_earlier_lineages() = record().backed_up().lineages();
 }
 
 claims::Holder Custody::successor() const {
@@ -124,33 +132,27 @@ claims::Holder Custody::successor() const {
 // For a process that an earlier agent left.
 void Custody::recognize(const vm::Standing& standing) {
   if (claim_.knows_process()) return;
-  claims::Holder adopted = holder(standing.epoch(), standing.arrived_by());
-  adopted.set_vm_id(standing.identity().vm_id());
-  adopted.set_lineage(standing.identity().lineage());
-  adopted.set_first_token(standing.identity().first_token());
+  claims::Holder adopted = storage::holder_of(standing);
+  if (record_describes(standing) && standing.epoch() == record().epoch()) describe_guest_in(adopted);
   claim_.on_process(std::move(adopted));
 }
 
-// On whichever host it last ran. A stop or a start that the record knows of has raised `first_epoch`.
-bool Custody::has_unrecorded_stop() const {
-  const cluster::BackedUpGuest& backup = record().backed_up();
-  const bool is_recovered = is_as_recovered(record());
-  const auto is_comparable = [&](const claims::Holder& process) {
-    return std::ranges::count(backup.lineages(), process.lineage()) > 0;
-  };
-  const auto began_since_backup = [&](const claims::Holder& process) {
-    if (process.lineage() == record().lineage()) return true;
-    return is_comparable(process) ? process.epoch() > backup.epoch() : backup.has_every_lineage();
-  };
-  const claims::Holder* last = claim_.powered_off();
-  if (!last || last->vm_id() != record().id()) {
-    last = claim_.last_to_run();
-    return is_recovered && backup.stopped() && !(last && last->vm_id() == record().id() && began_since_backup(*last));
-  }
-  const bool is_adopted = record().has_adopted() && last->lineage() == record().adopted().lineage();
-  if (last->lineage() == record().lineage() || is_adopted) return last->epoch() > record().first_epoch();
-  // A stop counts unless the backup has a start that is known to be later.
-  return is_recovered && (backup.stopped() || !is_comparable(*last) || began_since_backup(*last));
+// Once the storage has answered an inquiry: what it knows of the guest and the record does not.
+Custody::Wish Custody::correct_record() const {
+  if (Wish correction = correct_spec()) return correction;
+  if (!has_unrecorded_stop(record(), {claim_.powered_off(), claim_.last_to_run()})) return std::nullopt;
+  Change report = change(Change::POWERED_OFF, 0);
+  if (claim_.obeyed_button()) report.set_obeyed_button(true);
+  return report;
+}
+
+Custody::Wish Custody::correct_spec() const {
+  const claims::Holder* last = claim_.last_to_claim();
+  if (!last || !has_later_spec(*last, record())) return std::nullopt;
+  Change correction = change(Change::CORRECT_SPEC, 0);
+  correction.set_epoch(record().epoch());
+  *correction.mutable_spec() = last->spec();
+  return correction;
 }
 
 // A guest that is stopped while it is down has no process whose end would say so, and `vm recover` would boot it.
@@ -158,6 +160,7 @@ bool Custody::has_unrecorded_stop() const {
 Custody::Wish Custody::leave_trace_of_stop() {
   wants_to_start_ = !has_traced_stop_ && claim_.settled();
   if (!wants_to_start_ || !claim_.has_inquired()) return std::nullopt;
+  if (Wish correction = correct_spec()) return correction;
   claim_.record_stop(record());
   has_traced_stop_ = true;
   wants_to_start_ = false;
@@ -245,6 +248,26 @@ void Custody::note_disks() {
 
 void Custody::abandon_start() {
   if (std::exchange(next_start_, std::nullopt)) claim_.on_process_ended();
+}
+
+// A real guest runs only on the side that takes the claim after the shared one. So its source need not wait for a
+// destination that has died before it claimed. tests/spin/take_back.pml checks that.
+Custody::Wish Custody::await_destination(Time now) {
+  const cluster::Attempt& attempt = record().attempt();
+  if (!hypervisor::is_real_guest(record().spec()) || attempt.state() != cluster::Attempt::ASKED)
+    return settle_attempt();
+  if (take_back_at_.first != attempt.number()) take_back_at_ = {attempt.number(), now + kWaitForDestination};
+  // Without a controller it could not resume, whereas the destination might yet run.
+  wants_claim_back_ = now >= take_back_at_.second && host_.attached;
+  if (!wants_claim_back_ || !claim_.holds_alone()) return settle_attempt();
+  Change close = change(Change::CLOSE, attempt.number());
+  close.set_has_taken_claim(true);
+  *close.mutable_ending() = failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
+                                          fmt::format("host {} did not take the guest over within {}",
+                                                      attempt.destination(), to_string(kWaitForDestination)),
+                                          "check that host");
+  close.mutable_ending()->set_never_granted(true);
+  return close;
 }
 
 void Custody::resume_once_claimed(Time now, Actions& actions) {

@@ -98,8 +98,9 @@ Custody::Wish Custody::prepare_start(Time now) {
   wants_to_start_ = claim_.settled();
   const bool is_new_here = record().epoch_run() == 0;
   const bool must_inquire = is_new_here || hypervisor::is_real_guest(record().spec());
-  if (wants_to_start_ && (claim_.has_inquired() || !must_inquire)) {
-    if (must_inquire && has_unrecorded_stop()) return change(Change::POWERED_OFF, 0);
+  // For a process of an earlier run, the proof is this run's registration.
+  if (wants_to_start_ && (must_inquire ? claim_.has_inquired() : claim_.registered())) {
+    if (Wish correction = must_inquire ? correct_record() : std::nullopt) return correction;
     give_back_ = is_new_here ? GiveBack::kIfCutOff : GiveBack::kNever;
   } else if (wants_to_start_ && is_new_here && claim_.is_cut_off(now, kStartWaitsForStorage)) {
     give_back_ = GiveBack::kAtOnce;
@@ -221,9 +222,9 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
   if (process_ == Process::kDying) return std::nullopt;
   const cluster::Attempt& attempt = record().attempt();
   if (const uint64_t gave_up_to = standing_.gave_up_to(); gave_up_to != 0) {
-    // Rule 5: no timeout resumes it. Only the record's word that the destination refused does.
+    // Rule 5: no timeout resumes it. Only the record's word that the destination will never run it does.
     if (record_holds(AttemptNumber{gave_up_to})) {
-      return !source_ || source_->wants_to_ask(now) ? Wish{settle_attempt()} : std::nullopt;
+      return !source_ || source_->wants_to_ask(now) ? await_destination(now) : std::nullopt;
     }
     if (view_.start_held()) return change(Change::STOPPED, 0);
     resume_once_claimed(now, actions);
@@ -231,7 +232,7 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
     const bool awaits_storage = !claim_.obstacle().why().empty() && !claim_.obstacle().has_claimed_by();
     return awaits_storage && record().running_run() != 0 ? Wish{change(Change::STOPPED, 0)} : std::nullopt;
   }
-  follow_power(now, actions);
+  follow_restart(now, actions);
   // The last attempt's source may still wait for a process that hangs.
   if (record().deleting() && !record().has_attempt()) kill("the VM is being deleted", actions);
   if (process_ == Process::kDying) return std::nullopt;
@@ -258,12 +259,18 @@ bool Custody::restart_is_ordered() const {
   return owns() && record().restart_epoch() == standing_.epoch();
 }
 
-void Custody::follow_power(Time now, Actions& actions) {
+void Custody::follow_restart(Time now, Actions& actions) {
   if (restart_is_ordered() && claim_.is_checking() && claim_.has_heard_lately(now))
     kill(who_restarted(record()), actions);
-  const bool presses = record().power() == cluster::VmRecord::SHUT_DOWN;
-  // An earlier agent may have begun what has since been called off.
-  if (!presses && !is_asked_to_shut_down(record())) return;
+}
+
+// The button is pressed only while the guest's own record says so. A record that has been lost says nothing.
+void Custody::follow_power_button(Actions& actions) {
+  const bool has_heard_from_store = view_.has_record() || view_.predates_restore() || confirmed_;
+  if (!runs() || !has_heard_from_store) return;
+  const bool presses = owns() && record().power() == cluster::VmRecord::SHUT_DOWN;
+  // An earlier agent may have begun it. The processes that can be told to stop are those that have a console.
+  if (!presses && !presses_power_button_.value_or(standing_.has_console())) return;
   if (std::exchange(presses_power_button_, presses) == presses) return;
   presses ? actions.to_vm({}).mutable_shut_down() : actions.to_vm({}).mutable_keep_running();
 }

@@ -6,6 +6,7 @@
 #include "hypervisor/backends.h"
 #include "migration/ending.h"
 #include "migration/ownership/record.h"
+#include "migration/ownership/recovered_guest.h"
 
 namespace baton::migration {
 namespace {
@@ -17,6 +18,7 @@ constexpr uint64_t kLongestNoticeMs = uint64_t{30} * 24 * 3600 * 1000;
 cluster::BackedUpGuest describe_guest(const cluster::VmRecord& record) {
   // The newest claim may be from before an earlier recovery. Epochs count on through those.
   cluster::BackedUpGuest guest = record.backed_up();
+  guest.clear_spec();
   while (guest.lineages_size() >= kForebearsKept) guest.mutable_lineages()->erase(guest.lineages().begin());
   if (record.has_adopted()) guest.add_lineages(record.adopted().lineage());
   guest.add_lineages(record.lineage());
@@ -29,7 +31,8 @@ cluster::BackedUpGuest describe_guest(const cluster::VmRecord& record) {
   return guest;
 }
 
-// Either may be the newer, and the owner may have taken back in that one what the other allows.
+// Either may be the newer, and the owner may have taken back in that one what the other allows. One that is not known
+// is empty, and allows none.
 void keep_last_resort_of_both(v1::VmPolicy& policy, const v1::VmPolicy& other) {
   const uint32_t longest_pause_ms = std::min(policy.longest_pause_ms(), other.longest_pause_ms());
   const bool agree = policy.when_stuck() == other.when_stuck() &&
@@ -39,6 +42,17 @@ void keep_last_resort_of_both(v1::VmPolicy& policy, const v1::VmPolicy& other) {
   const bool restarts = policy.when_stuck() == v1::VmPolicy::RESTART;
   policy.set_restart_notice_ms(
       restarts ? std::max(policy.restart_notice_ms(), std::min(other.restart_notice_ms(), kLongestNoticeMs)) : 0);
+}
+
+// That of the record which it describes.
+uint64_t lineage_of(const cluster::BackedUpGuest& guest) {
+  return guest.lineages().empty() ? 0 : *guest.lineages().rbegin();
+}
+
+bool is_later(const cluster::BackedUpGuest& one, const cluster::BackedUpGuest& other) {
+  if (lineage_of(one) == lineage_of(other)) return one.epoch() > other.epoch();
+  return std::ranges::count(other.lineages(), lineage_of(one)) == 0 &&
+         std::ranges::count(one.lineages(), lineage_of(other)) > 0;
 }
 
 }  // namespace
@@ -62,6 +76,8 @@ void make_current(cluster::VmRecord& record, const cluster::StorePosition& prese
   record.clear_newly_placed();
   record.clear_doubted_after();
   record.clear_missing_in();
+  record.clear_owners_policy();
+  record.clear_later_stop();
   record.clear_chosen_host();
   record.clear_started_epoch();
   record.clear_started_from();
@@ -76,13 +92,54 @@ void recover_from_backup(cluster::VmRecord& record, const cluster::StorePosition
   // An operator may have stopped it since.
   call_off_shutdown(record);
   record.clear_shutdown_epoch();
+  if (record.has_policy()) keep_last_resort_of_both(*record.mutable_policy(), record.owners_policy());
   cluster::BackedUpGuest guest = describe_guest(record);
+  const cluster::BackedUpGuest later_stop = record.later_stop();
   make_current(record, present, lineage);
   if (!hypervisor::is_real_guest(record.spec())) return;
   // The guest may have been stopped or started since the backup. Only the storage can say.
   record.clear_first_epoch();
   if (guest.stopped()) record.set_power(hosts_heed_backup ? cluster::VmRecord::ON : cluster::VmRecord::OFF);
+  *guest.mutable_spec() = record.spec();
   *record.mutable_backed_up() = std::move(guest);
+  if (later_stop.stopped()) *record.mutable_later_stop() = later_stop;
+}
+
+void mark_missing(cluster::VmRecord& record, uint64_t generation, const v1::VmPolicy* owners_policy) {
+  if (record.missing_in() == generation) return;
+  record.set_missing_in(generation);
+  record.clear_owners_policy();
+  if (!owners_policy || record.policy().when_stuck() == v1::VmPolicy::WAIT) return;
+  keep_last_resort_of_both(*record.mutable_owners_policy() = record.policy(), *owners_policy);
+}
+
+bool loses_last_resort(const cluster::VmRecord& record) {
+  v1::VmPolicy policy = record.policy();
+  keep_last_resort_of_both(policy, record.owners_policy());
+  return policy.when_stuck() != record.policy().when_stuck();
+}
+
+std::optional<cluster::BackedUpGuest> stop_in(const cluster::VmRecord& record) {
+  if (record.power() == cluster::VmRecord::ON || is_asked_to_shut_down(record)) return std::nullopt;
+  return describe_guest(record);
+}
+
+bool may_lack_stop(const cluster::VmRecord& record, const cluster::BackedUpGuest& stop) {
+  const bool is_on = record.power() == cluster::VmRecord::ON;
+  if (record.lineage() != lineage_of(stop)) return is_on && is_as_recovered(record) && record.epoch_run() == 0;
+  // A start raises `first_epoch` to the epoch.
+  return (is_on ? record.first_epoch() : record.epoch()) < stop.epoch();
+}
+
+bool add_later_stop(cluster::VmRecord& record, const cluster::BackedUpGuest& stop) {
+  const cluster::BackedUpGuest backup = describe_guest(record);
+  const bool is_the_same = backup.stopped() && lineage_of(backup) == lineage_of(stop) && backup.epoch() == stop.epoch();
+  if (is_the_same || is_later(backup, stop)) return false;
+  // The record may have one from an earlier restore, or from another controller.
+  const cluster::BackedUpGuest& rival = record.later_stop();
+  if (rival.stopped() && !is_later(backup, rival) && !is_later(stop, rival)) return false;
+  *record.mutable_later_stop() = stop;
+  return true;
 }
 
 bool has_old_journal(const cluster::VmRecord& record) {
@@ -159,7 +216,7 @@ void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, con
   // Any order to stop may have been for an earlier process.
   record.set_power(cluster::VmRecord::ON);
   if (!is_asked_to_shut_down(record)) record.clear_shutdown_epoch();
-  if (record.has_policy() && copy.has_policy()) keep_last_resort_of_both(*record.mutable_policy(), copy.policy());
+  if (record.has_policy()) keep_last_resort_of_both(*record.mutable_policy(), copy.policy());
   record.add_earlier_journals(record.journal());
   record.set_journal(std::ranges::max(record.earlier_journals()) + 1);
 }

@@ -5,6 +5,8 @@
 // begins a new lineage, since its epochs may have been given out before.
 #pragma once
 
+#include <optional>
+
 #include "baton/cluster.pb.h"
 
 namespace baton::migration {
@@ -17,6 +19,18 @@ void make_current(cluster::VmRecord& record, const cluster::StorePosition& prese
 // may be given the VM would leave a guest off that was stopped at the backup, unless it has been started since.
 void recover_from_backup(cluster::VmRecord& record, const cluster::StorePosition& present, uint64_t lineage,
                          bool hosts_heed_backup);
+// Its owner holds no copy, or is fenced. `owners_policy` is the last that the owner saw, or null if that is not known.
+void mark_missing(cluster::VmRecord& record, uint64_t generation, const v1::VmPolicy* owners_policy);
+// For a VM that is missing: its recovery would take away its last resort, which may have been withdrawn since.
+bool loses_last_resort(const cluster::VmRecord& record);
+
+// For control/restore/kept_stops.h. The stop that a current record holds, unless a drain has ordered that.
+std::optional<cluster::BackedUpGuest> stop_in(const cluster::VmRecord& record);
+// The current record is older than that stop, or has been recovered and may be.
+bool may_lack_stop(const cluster::VmRecord& record, const cluster::BackedUpGuest& stop);
+// For a record that is not current. Returns false, and leaves it alone, if it has that stop or something later.
+bool add_later_stop(cluster::VmRecord& record, const cluster::BackedUpGuest& stop);
+
 // For a VM that is missing: no restore made it so, but a host that found its journal to lack confirmed writes.
 bool has_old_journal(const cluster::VmRecord& record);
 // The record's attempt and leftovers mean nothing in a later generation, in which every host has ended its attempts.

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "hypervisor/backends.h"
 #include "migration/ending.h"
+#include "migration/ownership/recovered_guest.h"
 
 namespace baton::migration {
 namespace {
@@ -105,6 +106,8 @@ void note_running(VmRecord& record, RunNumber run, const Change& change) {
   record.set_started_epoch(record.epoch());
   record.set_started_from(change.started_from());
   record.clear_start_failures();
+  if (record.has_backed_up()) record.mutable_backed_up()->clear_spec();
+  record.clear_later_stop();
 }
 
 Ending with_pause_of(const Ending& claimed) {
@@ -126,7 +129,11 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
       return source && ask(record, change.ending());
     case Change::CLOSE:
       // Rule 3. A source that asked has given up or lost its process, so it can no longer promise anything.
-      return source && record.attempt().state() != Attempt::ASKED && fail_attempt(record, change.ending());
+      // But a real guest's can show that its destination will never run.
+      if (record.attempt().state() == Attempt::ASKED &&
+          !(change.has_taken_claim() && hypervisor::is_real_guest(record.spec())))
+        return false;
+      return source && fail_attempt(record, change.ending());
     case Change::REFUSE:
       return destination && refuse(record, host, change);
     case Change::ABORT:
@@ -238,6 +245,16 @@ bool powered_off(VmRecord& record, const HostName& host, const Change& change) {
   return true;
 }
 
+bool correct_spec(VmRecord& record, const HostName& host, const Change& change) {
+  if (!host.is(record.owner()) || record.epoch() != change.epoch() || record.has_attempt()) return false;
+  if (!has_spec_of_backup(record)) return false;
+  record.mutable_backed_up()->clear_spec();
+  // The controller leaves out a spec that is not valid. An operator must then say what the guest is to boot with.
+  if (!hypervisor::is_real_guest(change.spec())) return powered_off(record, host, change);
+  *record.mutable_spec() = change.spec();
+  return true;
+}
+
 // The record then takes no slot on a host that holds nothing, and does not keep it from being rebooted.
 bool disown(VmRecord& record, const HostName& host) {
   return may_remove(record, host) && reassign(record, HostName{});
@@ -252,6 +269,7 @@ bool apply_change(VmRecord& record, const HostName& host, RunNumber run, const C
   if (change.kind() == Change::STOPPED) return stopped(record, host, change);
   if (change.kind() == Change::START_FAILED) return start_failed(record, host, run, change);
   if (change.kind() == Change::POWERED_OFF) return powered_off(record, host, change);
+  if (change.kind() == Change::CORRECT_SPEC) return correct_spec(record, host, change);
   if (change.kind() == Change::REMOVE) return asks_to_remove(record, change) && disown(record, host);
   return apply_to_attempt(record, host, run, change);
 }
@@ -360,17 +378,18 @@ bool apply_fence(VmRecord& record, const HostName& host) {
 }
 
 // A host asks to recover only while it has no process, and this answer lets it start none.
-bool decline_restart(VmRecord& record, const HostName& host, RunNumber run, const Change& change,
-                     const std::string& reason) {
-  if (change.kind() != Change::RECOVER || record.running_run() == 0 || !run.is(record.running_run())) return false;
+bool decline_restart(VmRecord& record, const HostName& host, const Change& change, const std::string& reason) {
+  // Its agent may have restarted since it ran, or have reported its end already.
+  const bool has_run = record.running_run() != 0 || record.started_epoch() == record.epoch();
+  if (change.kind() != Change::RECOVER || !has_run) return false;
   if (!recover(record, host, RunNumber{}, change)) return false;
   note_start_failure(record, reason);
   return true;
 }
 
-bool restart_elsewhere(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+bool restart_elsewhere(VmRecord& record, const HostName& host, const Change& change) {
   const HostName destination{restart_destination(record)};
-  if (destination.value.empty() || !decline_restart(record, host, run, change, "")) return false;
+  if (destination.value.empty() || !decline_restart(record, host, change, "")) return false;
   record.clear_start_failures();
   record.set_newly_placed(true);
   return reassign(record, destination);
@@ -397,12 +416,12 @@ void call_off_shutdown(VmRecord& record) {
   record.set_power(VmRecord::ON);
 }
 
-bool finish_shutdown(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+bool finish_shutdown(VmRecord& record, const HostName& host, const Change& change) {
   const HostName destination{restart_destination(record)};
   if (!is_asked_to_shut_down(record) || destination.value.empty()) return false;
   const bool has_left = change.kind() == Change::POWERED_OFF
                             ? powered_off(record, host, change) && reassign(record, destination)
-                            : !hypervisor::is_real_guest(record.spec()) && restart_elsewhere(record, host, run, change);
+                            : !hypervisor::is_real_guest(record.spec()) && restart_elsewhere(record, host, change);
   if (!has_left) return false;
   record.set_newly_placed(true);
   record.set_fallback(host.value);

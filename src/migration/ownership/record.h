@@ -58,11 +58,11 @@ bool withdraw_attempt(cluster::VmRecord& record, cluster::Ending ending);
 // Draws what follows from the host being powered off. The same transaction must check that it is still fenced.
 bool apply_fence(cluster::VmRecord& record, const HostName& host);
 // Answers a RECOVER as if the start had failed, so that another host can be given the VM. It does so only for a VM
-// that was running under this very run. If no other host gets it, the owner asks again, and is not declined twice.
-bool decline_restart(cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change,
+// whose present process has run. If no other host gets it, the owner asks again, and is not declined twice.
+bool decline_restart(cluster::VmRecord& record, const HostName& host, const cluster::Change& change,
                      const std::string& reason);
 // Answers such a RECOVER by handing the VM to its restart_destination(), if it has one.
-bool restart_elsewhere(cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change);
+bool restart_elsewhere(cluster::VmRecord& record, const HostName& host, const cluster::Change& change);
 void withdraw_restart(cluster::VmRecord& record);
 // Asks a real guest to shut down, or has a simulated VM's process ended, which loses nothing. `host` keeps room for it.
 void order_shutdown(cluster::VmRecord& record, const HostName& host);
@@ -70,7 +70,7 @@ void order_shutdown(cluster::VmRecord& record, const HostName& host);
 void call_off_shutdown(cluster::VmRecord& record);
 // Answers its host's word that the process has ended by handing the VM to its restart_destination(), with that host as
 // its fallback.
-bool finish_shutdown(cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change);
+bool finish_shutdown(cluster::VmRecord& record, const HostName& host, const cluster::Change& change);
 // Hands a VM with no open attempt to another host, which recovers it from the journal. The same transaction
 // must check that its owner is still fenced, unless is_down_after_failed_start().
 bool reassign(cluster::VmRecord& record, const HostName& host);
