@@ -15,6 +15,7 @@ baton_test(control_test
           placement/down_vms_test.cc placement/tight_fleets_test.cc requests/recent_reads_test.cc
           steering/drain_limits_test.cc steering/rollout_limits_test.cc steering/retries_test.cc
           consoles/relay_test.cc
+          restore/old_wishes_test.cc restore/restarted_agent_test.cc
   USES baton_behaviour_checks baton_control baton_memory_store)
 # work_test.cc counts the steps from one element of a std::map or std::set to the next.
 foreach(step incrementP incrementPK decrementP decrementPK)

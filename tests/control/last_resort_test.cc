@@ -154,6 +154,32 @@ TEST_F(LastResortTest, AGuestThatIgnoredItsShutdownStaysOffIfItSwitchesItselfOff
   EXPECT_EQ(shown().state(), v1::Vm::STOPPED);
 }
 
+TEST_F(LastResortTest, AGuestThatObeyedInTimeIsStartedAgainHoweverLateThatIsReported) {
+  add_guest(kRestart);
+  drain_until_stuck();
+  wait(32min);
+  host("a").send(parse<cluster::HostMessage>(fmt::format(
+      "change {{ vm: 'vm' change {{ kind: POWERED_OFF epoch: {} obeyed_button: true }} }}", record("vm").epoch())));
+  wait(1s);
+  EXPECT_EQ(record("vm").power(), VmRecord::ON);
+}
+
+class LastResortWithShortMemoryTest : public LastResortTest {
+  void SetUp() override {
+    start_controller({.keep_finished = 10s});
+    for (const char* name : {"a", "b", "c"}) add_host(name, {.slots = 1, .backends = {"simulated", "qemu"}});
+  }
+};
+
+TEST_F(LastResortWithShortMemoryTest, AGuestThatObeysLateIsStartedAgain) {
+  add_guest(kRestart);
+  const std::string name = drain_until_stuck();
+  call(&Api::cancel_drain, named(name)).value();
+  wait(1min);
+  report("a", Change::POWERED_OFF);
+  EXPECT_EQ(record("vm").power(), VmRecord::ON);
+}
+
 TEST_F(LastResortTest, AGuestThatTakesAlmostHalfAnHourToObeyIsStartedAgainThoughItsStorageIsLongAway) {
   add_guest(kRestart);
   drain_until_stuck();
@@ -390,7 +416,8 @@ TEST(Generations, ARestoreDoesNotBringBackALastResortThatTheHostSawWithdrawn) {
   };
   EXPECT_EQ(adopted(kRestart, "policy {}"), "priority: 1");
   EXPECT_EQ(adopted("", "policy { when_stuck: RESTART }"), "priority: 1");
-  EXPECT_EQ(adopted(kRestart, ""), "priority: 1 when_stuck: RESTART");
+  EXPECT_EQ(adopted(kRestart, ""), "priority: 1");
+  EXPECT_EQ(adopted(kRestart, "policy { when_stuck: RESTART }"), "priority: 1 when_stuck: RESTART");
   EXPECT_EQ(adopted(kPause, "policy { when_stuck: PAUSE longest_pause_ms: 5 }"),
             "priority: 1 when_stuck: PAUSE longest_pause_ms: 5");
 }

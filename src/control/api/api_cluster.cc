@@ -207,6 +207,7 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     const cluster::StorePosition& present = parts.context.store.position();
     if (!parts.context.is_current(record)) {
       const bool has_host = vm->owner->up() || parts.placement.choose(wish_to_recover(record, parts.context)).host;
+      parts.kept_stops.add_to(record);
       migration::recover_from_backup(record, present, parts.context.new_id(), has_host);
     }
     if (const Host* host = new_name_of_owner(parts, *vm)) rename_owner(record, *host);

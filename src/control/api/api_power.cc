@@ -57,11 +57,19 @@ void change_power(Parts& parts, const Caller& caller, const char* call, const v1
       });
 }
 
+// A disk that has failed is logged, and holds up no stop: the other controllers keep it too, and so does the storage.
+Reply<v1::Vm> once_kept(KeptStops& kept, Reply<v1::Vm> reply) {
+  return [&kept, reply = std::move(reply)](const absl::StatusOr<v1::Vm>& result) {
+    if (!result.ok()) return reply(result);
+    kept.when_saved([reply, result](const std::string& /*error*/) { reply(result); });
+  };
+}
+
 }  // namespace
 
 void Api::stop_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply) {
   const Power power = request.force() ? cluster::VmRecord::OFF : cluster::VmRecord::SHUT_DOWN;
-  change_power(parts_, caller, "StopVm", request, power, std::move(reply));
+  change_power(parts_, caller, "StopVm", request, power, once_kept(parts_.kept_stops, std::move(reply)));
 }
 
 void Api::start_vm(const Caller& caller, v1::PowerRequest request, Reply<v1::Vm> reply) {

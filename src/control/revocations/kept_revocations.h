@@ -4,8 +4,7 @@
 
 #include <absl/status/status.h>
 
-#include <deque>
-
+#include "control/restore/kept_copy.h"
 #include "control/revocations/revocation_list.h"
 
 namespace baton::control {
@@ -18,34 +17,20 @@ class KeptRevocations : public Fleet::Listener {
   void when_saved(std::function<void(const absl::Status&)> then);
 
  private:
-  struct Waiter {
-    uint64_t version = 0;
-    Time give_up_at;
-    std::function<void(const absl::Status&)> then;
-  };
-
   void on_revocations() override;
   void on_caught_up() override;
   void on_alarm();
   void enforce();
-  void save();
-  void answer_waiters();
 
   Context& context_;
-  KeptFile* const file_;
+  KeptCopy copy_;
   Alarm alarm_;
   LostRevocations lost_{context_};
   // The last run's list, until the store has all of it.
   std::string inherited_;
   bool has_read_store_ = false;
-  // What the file should hold. The version rises with each change.
+  // What the file should hold.
   std::string list_;
-  uint64_t version_ = 0;
-  uint64_t saved_version_ = 0;
-  bool saving_ = false;
-  // Of the last try to save.
-  std::string error_;
-  std::deque<Waiter> waiters_;
 };
 
 }  // namespace baton::control

@@ -46,6 +46,26 @@ TEST_F(RenamedDestinationTest, ItStaysInDoubtWhileTheNewNameListsACopy) {
   EXPECT_TRUE(is_in_doubt());
 }
 
+TEST_F(RenamedDestinationTest, AnOrderToEndACopyFollowsItsHostToTheNewName) {
+  const auto copies = parse<cluster::CopyList>(
+      "copies { vm: 'stray' vm_id: 1 lineage: 2 epoch: 3 cluster_id: 'c' "
+      "spec { memory_bytes: 4096 } }");
+  const auto listed_on = [this](const std::string& name) {
+    return call(&Api::list_vms, "states: UNRECORDED host: '" + name + "'").value().vms(0);
+  };
+  host("b").copies = copies;
+  host("b").speak_again();
+  wait(3s);
+  host("b").go_silent();
+  call(&Api::end_unrecorded_vm, "name: 'stray' host: 'b' etag: '" + listed_on("b").etag() + "'").value();
+  wait(10s);
+  v1::HostSpec spec = host("b").spec;
+  spec.set_name("renamed");
+  hosts.try_emplace("renamed", *this, spec, machine("boot")).first->second.copies = copies;
+  wait(3s);
+  EXPECT_THAT(listed_on("renamed").waiting_for(), testing::HasSubstr("waiting for host renamed to end its copy"));
+}
+
 TEST_F(RenamedDestinationTest, ACloneOfTheMachineSettlesNothing) {
   add_host("clone", {.machine = machine("another boot")});
   wait(10s);
