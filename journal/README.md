@@ -19,6 +19,8 @@ what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, a
 - [trusting-a-mount](trusting-a-mount.md): which mounts are refused, which are made safe, and a dead host's locks
 - [storage-in-a-pause](storage-in-a-pause.md): a claim that is drafted beforehand, one timing for each host, 27 requests a move, and one call at a time
 - [claiming-before-running](claiming-before-running.md): how a real guest keeps its memory when its destination dies
+- [taking-the-claim-back](taking-the-claim-back.md): how it resumes without waiting for that destination, and why the disks are still opened after the claim
+- [old-wishes](old-wishes.md): each thing that an owner can change after a backup, and how a restore learns of it
 - [marking-before-confirming](marking-before-confirming.md): why a simulated guest's write waits for the shared storage
 - [false-fences](false-fences.md): how a real guest with no agent learns that it has been replaced
 - [ending-a-rollouts-command](ending-a-rollouts-command.md): when the worker and its watchdogs are all killed

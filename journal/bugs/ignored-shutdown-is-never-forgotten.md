@@ -7,6 +7,6 @@
 **Fix.** Only time tells them apart. The order counts for 30 minutes after its migration has ended, which is when systemd cuts a shutdown short. The controller decides as it hears of the power-off, so there is no timer and no new field.
 A timer in the planner was the first idea, but a new planner does not look at VMs that are at rest.
 
-**What is left.** Within those minutes the two still look alike. A late answer stays off if its host reports it only afterwards, or if `--keep-finished-s` is shorter and the migration is forgotten.
+**What is left.** Within those minutes the two still look alike. Two other gaps [have since been closed](guest-that-obeyed-late-stays-off.md).
 
 **Tests.** `LastResortTest.AGuestThatIgnoredItsShutdownStaysOff…` and the one after it.

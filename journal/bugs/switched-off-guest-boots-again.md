@@ -10,8 +10,8 @@ folder would have been lost with the host, and would not have reached the source
 
 **Test.** The script of this name, `guest-that-switches-off-on-arrival-boots-again` and `SwitchedOffGuest.*`.
 
-**What is left.** If a guest powers off while its agent is down or has no storage, and `baton-qemu` or the host then dies, that still looks
-like a crash.
+**What is left.** `baton-qemu` now writes the end file itself if the agent is down, and the agent tells the store if the storage is away. If the host can reach neither the storage nor a controller, and then
+dies, that still looks like a crash: nothing that survives a fence has the fact. A note on the host's disk would cover only a host that comes back, and was not built. `SwitchedOffGuest.StaysOffIfItsHostDies…` is expected to fail.
 
 **A bug in the fix.** After a restore, a crash just as the guest was being started made the old end file count again (`started-guest-stays-off-after-a-restore`, from an
 independent test). An end from another lineage now counts only from `vm recover` until the record hears of a stop or a start.
