@@ -55,6 +55,10 @@ bool was_turned_away(v1::Reason reason) {
   return reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_START_FAILED;
 }
 
+bool is_stricter(const v1::Settings& after, const v1::Settings& before) {
+  return loosens(before, after) || migration::guest_allowance(after) < migration::guest_allowance(before);
+}
+
 class Steering {
  public:
   Steering(Course& course, Context& context, const Reports& reports, const Placement& placement)
@@ -222,13 +226,8 @@ class Steering {
     course_.placed = &host;
     migration::reassign(vm_, HostName{host.name});
     vm_.set_newly_placed(true);
-    renew_notice();
+    context_.renew_notice(vm_);
     course_.notes.emplace_back("vm_reassigned", "to " + host.name);
-  }
-
-  // What was planned for its new host was not shown to it before.
-  void renew_notice() {
-    if (vm_.policy().notice_ms() != 0) vm_.set_notice_from(context_.clock.now_ms());
   }
 
   // `host` is the migration's source or its destination.
@@ -341,7 +340,7 @@ class Steering {
     const bool owned = vm_.owner() == host && !is_fenced(host);
     if (owned && vm_.start_failures().empty() && (vm_.running_run() != 0 || !should_run(vm_))) {
       migration().clear_failure();
-      renew_notice();
+      context_.renew_notice(vm_);
       return finish(v1::Migration::RELOCATED);
     }
     if (!owned) {
@@ -822,7 +821,7 @@ class Steering {
 
   void complete() {
     migration().clear_failure();
-    renew_notice();
+    context_.renew_notice(vm_);
     if (record().attempt() == vm_.last_attempt()) {
       record().set_destination_pause_us(vm_.ending().destination_pause_us());
       if (const uint64_t lost = vm_.ending().claimed_guest_lost_us())
@@ -833,6 +832,9 @@ class Steering {
 
   void let_go_of_vm() {
     vm_.clear_migration();
+    // A drain shows no restart while it is moving the VM in another way.
+    if (vm_.policy().restart_notice_ms() != 0 && migration().method() != v1::METHOD_RESTART)
+      vm_.set_restart_allowed_at(context_.clock.now_ms());
     if (record().deletes_vm()) vm_.set_deleting(true);
   }
 
@@ -909,8 +911,11 @@ cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1:
 void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord& vm) {
   if (migration.cancel() && migration.ends_epoch() != 0) migration::call_off_shutdown(vm);
   if (!vm.has_attempt()) return;
-  vm.mutable_attempt()->set_cancel(migration.cancel());
-  *vm.mutable_attempt()->mutable_settings() = migration.migration().settings();
+  cluster::Attempt& attempt = *vm.mutable_attempt();
+  attempt.set_cancel(migration.cancel());
+  if (attempt.state() == cluster::Attempt::ARMED && is_stricter(migration.migration().settings(), attempt.settings()))
+    attempt.set_tightenings(attempt.tightenings() + 1);
+  *attempt.mutable_settings() = migration.migration().settings();
 }
 
 bool may_try_again(const cluster::MigrationRecord& migration, const cluster::Ending& ending) {

@@ -20,7 +20,8 @@ constexpr Duration kTimeToReassign = 2s;
 constexpr Duration kTurnWaitsForStorage = 5s;
 
 bool same_request(const cluster::Change& one, const cluster::Change& other) {
-  return one.kind() == other.kind() && one.attempt() == other.attempt() && one.epoch() == other.epoch();
+  return one.kind() == other.kind() && one.attempt() == other.attempt() && one.epoch() == other.epoch() &&
+         one.tightenings() == other.tightenings();
 }
 
 }  // namespace
@@ -252,11 +253,12 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   Wish wish = reconcile(now, actions);
   follow_power_button(actions);
   if (!wish) wish = release(actions);
-  const Time claim_due = advance_claim(now, actions);
+  Time claim_due = advance_claim(now, actions);
   // The VM must not be listed as running meanwhile.
   if (wish && wish->kind() == Change::POWERED_OFF && awaits_claim(*wish) && !claim_.obstacle().why().empty())
     wish = change(Change::STOPPED, 0);
   if (wish && awaits_claim(*wish)) wish = notice_of(*wish);
+  claim_due = std::min(claim_due, advance_mark(now, wish));
   if (!wish) wish = report_start();
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
 
@@ -359,6 +361,7 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
     change.set_started_from(standing_.from());
   }
   if (kind == Change::STARTED && record().running_run() == 0) change.set_journal_branch(claim_.journal_branch());
+  if (kind == Change::HEARD) change.set_tightenings(record().attempt().tightenings());
   if (kind == Change::CLAIM) journal_.on_claim(change);
   if (kind == Change::CLAIM && destination_) {
     change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));

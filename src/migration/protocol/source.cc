@@ -205,8 +205,9 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   const Duration growth = (met - flow_.distance - flow_.return_queue) / 2;
   const Duration trip = known + growth + Situation::kWakeUps + claim_time_;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
-  const Duration starved = std::min(3 * stall(), limits_.pause_budget / 2);
-  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 5, trip + starved) + devices_.resume_time()));
+  const Duration starved = std::min(3 * stall(), (limits_.pause_budget - excess_budget()) / 2);
+  const Duration spare = std::max((limits_.pause_budget - excess_budget()) / 5, trip + starved);
+  give_up.set_reserve_us(to_us(excess_budget() + spare + devices_.resume_time()));
 }
 
 void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
@@ -305,7 +306,7 @@ void Source::count_undone_pause(Time now) {
 // A hung device would hold up any other attempt too. A VM whose device died is started again, with new devices.
 void Source::on_trouble(const vm::Event& event, Actions& actions) {
   if (!event.remedy().empty()) {
-    cluster::Ending ending = failed_ending(v1::REASON_INCOMPATIBLE, Retry::kUseless, event.failed(), event.remedy());
+    cluster::Ending ending = failed_ending(v1::REASON_VM_BLOCKED, Retry::kUseless, event.failed(), event.remedy());
     ending.set_blameless(true);
     return end(std::move(ending), actions);
   }
