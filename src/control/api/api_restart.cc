@@ -5,6 +5,7 @@
 #include "control/parts.h"
 #include "control/placement/booking.h"
 #include "control/requests/etags.h"
+#include "hypervisor/backends.h"
 #include "migration/ownership/record.h"
 
 namespace baton::control {
@@ -30,6 +31,8 @@ absl::Status check_restartable(const Parts& parts, const Vm& vm, bool elsewhere)
     return status;
   const Condition condition = parts.views.condition_of(vm);
   using enum Condition;
+  if (condition == kStarting && record.running_run() != 0)
+    return not_yet(fmt::format("the new agent of host {} has yet to report VM {}", vm.owner->name, vm.name));
   if (std::ranges::count(std::array{kHung, kPaused, kHalted, kUnclaimed, kRunning}, condition) == 0)
     return refused("VM {0} is not running; `baton vm show {0}` says what it waits for", vm.name);
   if (!should_run(record)) {
@@ -58,7 +61,7 @@ absl::StatusOr<Calls::Write> plan_restart(Parts& parts, const v1::RestartVmReque
   const Vm* vm = context.fleet.vm(name);
   if (!vm) return no_such_vm(name, context);
   if (absl::Status status = check_restartable(parts, *vm, request.elsewhere()); !status.ok()) return status;
-  if (request.etag() != etag_of(*vm, context)) return has_changed("VM", name);
+  if (!is_unchanged(request.etag(), *vm, context)) return has_changed("VM", name);
   cluster::VmRecord record = vm->record;
   migration::withdraw_restart(record);
   record.set_restart_epoch(record.epoch());
@@ -66,6 +69,10 @@ absl::StatusOr<Calls::Write> plan_restart(Parts& parts, const v1::RestartVmReque
   if (request.elsewhere()) parts.recovery_room.update();
   const absl::StatusOr<const Host*> destination = inquiry.find_host(*vm, request.elsewhere());
   if (!destination.ok()) return destination.status();
+  if (const v1::Failure* defect = inquiry.defect(*vm)) {
+    return refused("VM {} is left running, since it could not start again: {}; {}", name, defect->detail(),
+                   defect->advice());
+  }
 
   Calls::Write write{.transaction = {.conditions = {context.store.in_this_timeline()}},
                      .names = {name},
@@ -84,7 +91,9 @@ absl::StatusOr<Calls::Write> plan_restart(Parts& parts, const v1::RestartVmReque
 }  // namespace
 
 void Api::restart_vm(const Caller& caller, v1::RestartVmRequest request, Reply<v1::Vm> reply) {
-  const auto inquiry = std::make_shared<RestartInquiry>(parts_.restart_inquiries.helpers(), request.name());
+  const Vm* vm = parts_.context.fleet.vm(request.name());
+  const bool inspects = !vm || hypervisor::is_real_guest(vm->record.spec());
+  const auto inquiry = std::make_shared<RestartInquiry>(parts_.restart_inquiries.helpers(), request.name(), inspects);
   parts_.calls.change(
       {caller, "RestartVm", request}, std::move(reply),
       [this, request, inquiry] { return plan_restart(parts_, request, *inquiry); },

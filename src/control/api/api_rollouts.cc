@@ -3,6 +3,7 @@
 #include "control/api/steering.h"
 #include "control/drain/cordons.h"
 #include "control/migrations/vm_policy.h"
+#include "control/orders/pending.h"
 #include "control/parts.h"
 #include "control/requests/checks.h"
 #include "control/requests/etags.h"
@@ -69,8 +70,7 @@ absl::Status validate_start(const v1::StartRolloutRequest& request) {
   checks.also(validate(request.settings()));
   checks.also(validate(limits, request.has_zone()));
   if (request.has_zone()) checks.also(validate(request.zone()));
-  checks.that(limits.max_per_rack() <= limits.max_hosts() || request.has_zone(),
-              "the limit for one rack is above that for the fleet; lower max_per_rack, or raise max_hosts");
+  if (!request.has_zone()) checks.also(check_window(limits));
   return checks.status();
 }
 
@@ -183,9 +183,13 @@ absl::StatusOr<Calls::Write> plan_state(const Context& context, const v1::Change
 
 void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& request, v1::Rollout::State state,
                Reply<v1::Rollout> reply) {
+  const auto awaited = [&parts](const auto& receipt) {
+    return awaited_of_rollout(receipt.names(0), parts.context.fleet);
+  };
   parts.calls.change(
       std::move(call), std::move(reply), [&parts, request, state] { return plan_state(parts.context, request, state); },
-      [&parts](const auto& names) { return rollout_of_receipt(parts, names[0]); });
+      [&parts](const auto& names) { return rollout_of_receipt(parts, names[0]); },
+      state == v1::Rollout::CANCELLED ? Calls::Awaited(awaited) : nullptr);
 }
 
 LimitChanges change_limits(v1::RolloutLimits& limits, const v1::UpdateRolloutRequest& request) {
@@ -220,7 +224,25 @@ absl::Status validate_update(const v1::UpdateRolloutRequest& request) {
   return checks.status();
 }
 
-absl::StatusOr<Calls::Write> plan_update(const Parts& parts, const v1::UpdateRolloutRequest& request) {
+// As at a start, but only for what the request changes. A limit that was stored before must not stop another's change.
+absl::Status check_new_limits(Parts& parts, const Rollout& rollout, const v1::RolloutLimits& limits,
+                              const v1::UpdateRolloutRequest& request) {
+  absl::Status status;
+  if (!rollout.stored().has_zone() && (request.has_max_hosts() || request.has_max_per_rack()))
+    status = check_window(limits);
+  if (limits.reserve_percent() <= rollout.stored().limits().reserve_percent() || rollout.waiting_by_rack.empty())
+    return status;
+  Names waiting;
+  for (const auto& [rack, hosts] : rollout.waiting_by_rack) waiting.insert(hosts.begin(), hosts.end());
+  Names out = rollout.not_back;
+  std::erase_if(out, [&](const std::string& name) { return parts.context.fleet.host(name)->up(); });
+  for (const auto state : {RolloutHost::EMPTYING, RolloutHost::READY})
+    out.insert(rollout.hosts_in[state].begin(), rollout.hosts_in[state].end());
+  status.Update(check_reserve(limits, waiting, parts.spare_room, out));
+  return status;
+}
+
+absl::StatusOr<Calls::Write> plan_update(Parts& parts, const v1::UpdateRolloutRequest& request) {
   const Fleet& fleet = parts.context.fleet;
   const Rollout* rollout = fleet.rollout(request.name());
   if (!rollout) return not_found("rollout", request.name());
@@ -241,7 +263,8 @@ absl::StatusOr<Calls::Write> plan_update(const Parts& parts, const v1::UpdateRol
     if (rollout->is_over()) return refused("rollout {} is already over; start another", rollout->name);
     if (stored.has_zone() && (request.has_max_hosts() || request.has_cap_bytes_per_s()))
       return is_part_of_a_zone("rollout " + rollout->name);
-    status = check_controllers(parts, stored);
+    status = check_new_limits(parts, *rollout, limits, request);
+    status.Update(check_controllers(parts, stored));
     status.Update(yield_to_later_calls(write, changes.subjects(), seen, fleet));
     write.decides.push_back(changes.subjects());
   }
@@ -419,6 +442,17 @@ absl::StatusOr<Calls::Write> plan_retry(const Parts& parts, const Rollout& rollo
   return unless_overtaken(std::move(write), step_of(rollout, host), seen, fleet);
 }
 
+// For a host that is reported done. Only an operator's resumption, or a higher limit, ends the halt that it caused.
+void keep_halted(store::Transaction& transaction, const Rollout& rollout, const RolloutStep& step) {
+  const uint32_t round = rollout.record.round();
+  const bool counts = step.record.state() == RolloutHost::FAILED && step.record.round() == round;
+  if (!counts || rollout.state() != v1::Rollout::HALTED) return;
+  cluster::RolloutRecord record = rollout.record;
+  record.set_repaired_failures(record.repaired_in_round() == round ? record.repaired_failures() + 1 : 1);
+  record.set_repaired_in_round(round);
+  transaction.puts.push_back({keys::kRollout + rollout.name, record.SerializeAsString()});
+}
+
 absl::StatusOr<Calls::Write> plan_report(Parts& parts, const v1::ReportRolloutHostRequest& request) {
   Context& context = parts.context;
   const absl::StatusOr<const Rollout*> named = rollout_with_host(request.rollout(), request.host(), context.fleet);
@@ -444,6 +478,7 @@ absl::StatusOr<Calls::Write> plan_report(Parts& parts, const v1::ReportRolloutHo
   next.set_reported_at(context.clock.now_ms());
   next.set_awaits_agent(done);
   if (done) {
+    keep_halted(write.transaction, rollout, step);
     return_to_service(write.transaction, step, context.fleet, parts.views);
   } else {
     cancel_drain_of(write.transaction, step, context.fleet, parts.views);
@@ -601,10 +636,16 @@ void Api::report_rollout_host(const Caller& caller, v1::ReportRolloutHostRequest
   checks.that(!request.force() || request.lease().empty(), "give a lease or force, not both");
   checks.also(validate_reason(request.reason()));
   if (!checks.status().ok()) return reply(checks.status());
+  // A host's failure cancels its drain, which its step goes on naming.
+  const auto awaited = [&fleet = parts_.context.fleet, request](const cluster::Receipt& /*receipt*/) {
+    const Rollout* rollout = fleet.rollout(request.rollout());
+    return rollout ? awaited_of_drains({rollout->step(request.host()).record.drain()}, fleet) : "";
+  };
   parts_.calls.change(
       {caller, "ReportRolloutHost", request}, std::move(reply),
       [this, request] { return plan_report(parts_, request); },
-      [this, request](const auto& /*names*/) { return host_view(parts_, request.rollout(), request.host()); });
+      [this, request](const auto& /*names*/) { return host_view(parts_, request.rollout(), request.host()); },
+      request.state() == RolloutHost::FAILED ? Calls::Awaited(awaited) : nullptr);
 }
 
 }  // namespace baton::control
