@@ -25,6 +25,14 @@ A test that fails even once is a bug, so each full run of `.ci/run` is listed he
 | bbd54f36; e218d71b from the models on | Shared with the recorder, except in the timed stage | `test_its_history_moves_with_it_and_a_session_outlasts…` | By chance. `vm restart` came a second after the agent's restart, and was refused because the VM's record had changed since it looked, as the API documents. The new agent's report of its run is the likely change. The test now asks once more after that refusal |
 | | | `test_any_two_nodes_are_one_round_trip_apart` | **Not traced, and open.** It tests the runner's emulated delay, and did not print its figures; it now does. Its limits are unchanged |
 
+## On 8 cores, and on 32
+
+The runs above were of one command on 32 cores. It has [since been split](tests-on-eight-cores.md). The question for each run of `scripts/test large`
+is whether the timed tests, the models, clang-tidy, the sanitizers and the fuzzers pass on that commit. They take hours on 8 cores, so they get one machine of 32.
+
+| Commit | Command | Machine | Failed | Cause |
+| --- | --- | --- | --- | --- |
+
 ## Failures outside full runs
 
 Each of these failed once at a load of 80 to 300, passed when it was run again, and has not been traced. They are open.
