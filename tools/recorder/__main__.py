@@ -12,7 +12,7 @@ import traceback
 
 from workload import REPOSITORY
 
-from . import faults, operators, verdict
+from . import faults, guests, operators, real, verdict
 from .cell import Cell
 from .doctor import doctor
 from .mixes import MIXES
@@ -29,6 +29,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=80, help="of load and faults, in all")
     parser.add_argument("--storm", type=float, default=40, help="its seconds; all must settle after each")
     parser.add_argument("--faults", type=int, default=2, help="how many may be in force at once")
+    parser.add_argument("--real", type=int, default=3, help="how many real guests, from 0 to 3")
     parser.add_argument("--operators", type=int, default=3)
     kinds = [*faults.WEIGHTS, *operators.WEIGHTS, "fence", "power", "rollouts", "reboot", "pool", "restore"]
     parser.add_argument("--without", nargs="*", default=[], choices=kinds, help="faults and requests to leave out")
@@ -36,10 +37,11 @@ def main() -> int:
     parser.add_argument("--promises", action="store_true", help="only list the promises that have a rule")
     parser.add_argument("--show", nargs="+", help="FROM TO NAME...: only print what the record in --out has of those")
     parser.add_argument("--doctor", nargs="+", metavar="DIR", help="only show that each rule fails on a false record")
+    parser.add_argument("--only", nargs="*", default=[], help="with --doctor: these rules, or those of these files")
     parser.add_argument("--cell", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.doctor:
-        return doctor(options.doctor)
+        return doctor(options.doctor, options.only)
     if options.promises:
         verdict.list_promises()
         return 0
@@ -50,6 +52,8 @@ def main() -> int:
     if not options.recheck:
         assert os.getpid() < 100 and len(open("/proc/net/dev").readlines()) < 12, "run it through scripts/record"
         mix = MIXES[options.mix]
+        del real.NAMES[options.real :]
+        guests.HOT[:0] = real.NAMES[: mix.busy_real_guest]
         if options.cell:
             return 0 if Cell(options, mix).record() else 2
         print(f"Seed {options.seed}, mix {options.mix}, recording to {options.out}", flush=True)

@@ -19,7 +19,7 @@ from .record import UNKNOWN
 from .site import CONTROLLERS, HOSTS, IP, TOP, Site
 
 METHODS = pb.DESCRIPTOR.services_by_name["Baton"].methods_by_name
-LEFT_OUT = {"timeline", "progress", "bottleneck", "devices", "behaviour", "features", "lacks", "used_devices", "commit"}
+LEFT_OUT = {"timeline", "progress", "bottleneck", "devices", "behaviour", "features", "lacks", "commit"}
 LEFT_OUT |= {"peer_address", "device_models", "backends", "version", "now", "methods"}
 
 
@@ -73,7 +73,9 @@ class Api:
         if "failed to connect" in error.details():  # Calls on such a channel end at once.
             self.channels.pop((controller, who), None)
         overloaded = error.code().name == "RESOURCE_EXHAUSTED" and "too many" in error.details()
-        return {"status": "OVERLOADED" if overloaded else error.code().name, "said": error.details(), "t1": now()}
+        facts = {"status": "OVERLOADED" if overloaded else error.code().name, "said": error.details(), "t1": now()}
+        pending = dict(error.trailing_metadata() or ()).get("baton-pending")
+        return facts if pending is None else {**facts, "pending": pending}
 
     def call(
         self,
@@ -86,6 +88,8 @@ class Api:
         **more: Any,
     ) -> Item:
         event = {"t0": now(), "controller": controller, "who": who, "method": method, "request": request, **more}
+        if controller in self.site.old:
+            event["old_release"] = True
         try:
             metadata = list(more.get("metadata", {}).items())
             message, call = self.stub(controller, who, method)(request, patience, metadata=metadata)
@@ -93,7 +97,8 @@ class Api:
             event["token"] = dict(call.trailing_metadata()).get("baton-token", "")
         except grpc.RpcError as error:
             event.update(self.failure(error, controller, who))
-        self.site.note(ev, **event)
+        if ev != "unjudged":
+            self.site.note(ev, **event)
         return event
 
     def read(self, rng: Random, method: str, tries: int = 4, **request: Any) -> Item:
@@ -150,10 +155,18 @@ class Api:
         return None
 
     def take_snapshots(self, controller: str) -> None:
+        going: set[str] = set()
         while self.site.open:
-            for kind, size in [("vms", 99), ("migrations", 12), ("hosts", 99), ("drains", 6), ("rollouts", 9)]:
+            for kind, size in [("vms", 99), ("migrations", 12), ("hosts", 99), ("drains", 10), ("rollouts", 9)]:
                 self.snapshot(controller, kind, size)
                 time.sleep(0.08)
+            # A busy VM's migrations push the others out of the newest.
+            wanted = {"filter": {"states": ["QUEUED", "RUNNING", "CLEANING_UP"]}}
+            if "reply" in (event := self.call(controller, "ListMigrations", wanted, 1)):
+                self.seen["going"] = event["reply"].get("migrations", [])
+                before, going = going, {m["name"] for m in self.seen["going"]}
+                for name in before - going:
+                    self.call(controller, "GetMigration", {"name": name}, 1)
             for rollout in self.look("rollouts")[:1]:
                 self.call(controller, "GetRollout", {"name": rollout["name"]}, 1)
 

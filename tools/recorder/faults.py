@@ -17,13 +17,25 @@ from typing import Any
 
 from . import Item
 from .api import Api
+from .guests import HOT, write_to_each
+from .record import TAKES_HOLD
 from .site import CONTROLLERS, HOSTS, IP, OUTLETS, RACK, STORAGE, STORE, STORES, TOP, ZONE_IP, Site, sh
 
 WEIGHTS = dict(kill=5, freeze=5, power_off=4, cut=5, kill_vm=3, freeze_vm=1.5, storage=4, blackout=0.7, rack=0.7)
 WEIGHTS.update(cut_controller=2, short_queue=0.7, dark_outlet=0.4, retire=0.3, silence=2.5)
-WEIGHTS.update(break_link=12, at_phase=16, outage=0, isolate=0)
+WEIGHTS.update(break_link=12, at_phase=16, outage=0, isolate=0, absence=1, deafen=1)
 ANYWHERE = ("kill", "freeze", "power_off", "cut")
-SHARED = ("break_link", "at_phase", "cut", "cut_controller", "storage", "short_queue", "dark_outlet", "isolate")
+SHARED = (
+    "break_link",
+    "at_phase",
+    "cut",
+    "cut_controller",
+    "storage",
+    "short_queue",
+    "dark_outlet",
+    "isolate",
+    "absence",
+)
 
 
 class Faults:
@@ -61,9 +73,11 @@ class Faults:
                 return
             kind = rng.choices(list(kinds), list(kinds.values()))[0]
             group = rng.choice([HOSTS, HOSTS, CONTROLLERS, CONTROLLERS, STORES]) if kind in ANYWHERE else HOSTS
+            group = HOSTS if self.site.mix.only_hosts else group
             nodes = [self.aim(rng) if group is HOSTS else rng.choice(group)]
             nodes = {
                 "cut_controller": [rng.choice(CONTROLLERS)],
+                "deafen": [rng.choice(CONTROLLERS)],
                 "storage": rng.choice([nodes, nodes, HOSTS]),
                 "rack": [host for host in HOSTS if RACK[host] == RACK.get(nodes[0])],
                 "blackout": rng.choice([CONTROLLERS, STORES, STORES + nodes, list(IP)]),
@@ -71,7 +85,7 @@ class Faults:
                 "isolate": CONTROLLERS,
             }.get(kind, nodes)
             with self.holding([] if "cut" in kind else [kind] if kind in SHARED else nodes) as held:
-                if held and kind in ("break_link", "at_phase"):  # These choose their own hosts.
+                if held and kind in ("break_link", "at_phase", "absence"):  # These choose their own hosts.
                     getattr(self, kind)(rng)
                 elif held:
                     with self.noted(kind, nodes):
@@ -118,7 +132,7 @@ class Faults:
         point = folder / "source-paused" if kind == "corrupt" else point
         (folder / "runner.sock").unlink(missing_ok=True)
         with self.holding([kind] if kind in SHARED else nodes) as held:
-            if not held or kind in self.without:
+            if not held or kind in self.without or kind == "blackout" and self.site.mix.only_hosts:
                 return
             with socket.create_server(str(folder / "runner.sock"), family=socket.AF_UNIX) as runner:
                 runner.settimeout(3)
@@ -140,6 +154,43 @@ class Faults:
             threading.Timer(rng.choice([0.001, 0.01, 0.04]), agent.close).start()
             with self.noted(kind, nodes):
                 getattr(self, kind)(rng, rng.choice([0, 0.5, 2, 4]), *nodes)
+
+    def deafen(self, rng: Random, seconds: float, controller: str) -> None:
+        self.freeze(rng, min(seconds, 3) + 0.5, controller, self.site.pids(controller))
+
+    def absence(self, rng: Random) -> None:
+        """Takes away one end of a busy VM's move, while the VM goes on without it and old claims are deleted."""
+        vm, copies = rng.choice(HOT[: self.site.mix.movers] or HOT), []
+        for _ in range(100):
+            if len(copies := self.site.find(vm=vm)) == 2:
+                break
+            time.sleep(0.01)
+        if len(copies) != 2:
+            return
+        time.sleep(rng.choice([0, 0, 0.05, 0.1, 0.15]))
+        host = ([c for c in copies if c.get("state") != "running"] or copies)[0]["host"]
+        how = rng.choice(["freeze", "agent", "disk", "cut"])
+        program, pairs = self.site.programs.get(host), [p for n in IP for p in ((host, n), (n, host))]
+        whom: dict[str, list[int]] = {
+            "freeze": self.site.pids(host),
+            "agent": [program.pid] if program else [],
+            "cut": [],
+        }
+        pids = whom.get(how, self.site.pids(host, "baton-disk"))
+        with self.holding([host]) as held:
+            if held:
+                with self.noted({"agent": "freeze", "disk": "storage"}.get(how, how), [host], absence=vm):
+                    self.site.cut(pairs) if how == "cut" else self.site.signal(pids, SIGSTOP)
+                    began = moved = now()
+                    seen: set[int] = set()
+                    while now() < min(began + 30, moved + 6, self.site.storm_ends + 3) and len(seen) < 75:
+                        if new := {c["pid"] for c in self.site.find(vm=vm)} - seen:
+                            seen, moved = seen | new, now()
+                        time.sleep(0.03)
+                    self.site.cut(pairs, heal=True) if how == "cut" else self.site.signal(pids, SIGCONT)
+                    self.site.note("absent", t0=began, node=host, vm=vm, how=how, copies=len(seen))
+                    if how == "disk":
+                        self.site.note("storage", t0=began, how="slow", nodes=[host])
 
     def kill(self, rng: Random, seconds: float, node: str) -> None:
         self.site.power_off(node) if node in STORES else self.site.kill(node, rng.choice([SIGKILL, SIGKILL, SIGTERM]))
@@ -241,6 +292,8 @@ class Faults:
                 for host in hosts:
                     self.site.mount(host, folder)
                     undo.callback(self.site.mount, host, self.site.mounts[host])
+            if seconds >= 2:
+                self.site.spawn(write_to_each, self.site, hosts, TAKES_HOLD + 0.1)
             time.sleep(seconds)
 
     def blackout(self, rng: Random, seconds: float, *nodes: str, longest: float = 3) -> None:

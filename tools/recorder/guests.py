@@ -7,6 +7,7 @@ import os
 import socket
 import struct
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from random import Random
 from time import monotonic as now
@@ -32,7 +33,13 @@ def is_simulated(name: str) -> bool:
     return name.startswith("vm-")
 
 
+HOT = ["vm-10", "vm-11"]  # They get most of the guests' traffic, and are migrated back to back.
+STIFF = ["vm-20", "vm-21", "vm-22"]  # Their devices take too long to stop for any usual budget.
+
+
 def kind_of(name: str) -> str:
+    if name in STIFF:
+        return "stiff"
     if name.startswith("real") or name in LARGE:
         return LARGE.get(name, "real")
     return {"vm-0": "livelocked", "vm-1": "slow", "vm-2": "slow", "vm-3": "many"}.get(name) or ["still", "regrowing"][
@@ -50,7 +57,7 @@ def spec_of(name: str, number: int) -> Item:
         "model": "a1",
         "initial_bytes": size,
         "state_bytes": size,
-        "stop_ms": 15,
+        "stop_ms": 800 if kind == "stiff" else 15,
         "resume_ms": 15,
     }
     regrow = {
@@ -147,9 +154,19 @@ def client(site: Site, rng: Random) -> None:
         copies = [copy for copy in site.find() if copy.get("id") and is_simulated(copy["vm"])]
         moving = [copy for copy in copies if len(site.find(vm=copy["vm"])) > 1]
         if copies:
-            copy, slot = rng.choice(rng.choice([copies, moving or copies])), rng.randrange(SLOTS)
+            hot = [copy for copy in copies if copy["vm"] in HOT] or copies
+            copy = rng.choice(rng.choices([copies, moving or copies, hot], [2, 2, 6])[0])
+            slot = rng.choices(range(SLOTS), [8, 1, 1])[0]
             if use(site, copy, f"read {slot}"):
                 use(site, copy, rng.choice([f"write {slot} {next(VALUES)}", "audit"]))
+
+
+def write_to_each(site: Site, hosts: Sequence[str], after: float) -> None:
+    """With no read before it, which would queue behind any write that waits."""
+    time.sleep(after)
+    for copy in site.find(state="running"):
+        if copy["host"] in hosts and copy.get("id") and is_simulated(copy["vm"]):
+            site.spawn(use, site, copy, f"write 0 {next(VALUES)}", 0.5)
 
 
 def read_everything(site: Site) -> None:

@@ -8,16 +8,19 @@ from time import monotonic as now
 from . import Item, real
 from .api import Api
 from .faults import Faults
-from .guests import NAMES, spec_of
+from .guests import HOT, LARGE, NAMES, STIFF, spec_of
+from .record import UNKNOWN
 from .site import CONTROLLERS, HOSTS, RACK, SUSPECTS, Site
 
 WEIGHTS = dict(create=5, delete=2, migrate=9, cancel=2, retune=2, drain=1.5, steer_drain=2, cordon=1, lift=5, label=3)
 WEIGHTS.update(policy=6, restart=3, bandwidth=1, dry_run=1, repeat=3, intrude=0.3, reserve=0.5)
 WEIGHTS.update(stop=1.2, start=6, move_real=9, create_real=2, revoke=1.5, set_spec=0)
+WEIGHTS.update(ambush=2, veto=1.5, migrate_large=0, batch=0.5)
 OPERATORS = ["operator-ann", "operator-bob"]
 OVER = ("COMPLETED", "FAILED", "RELOCATED", "OUTCOME_LOST", "FINISHED", "INCOMPLETE", "CANCELLED", "EXPIRED")
 RACKS = sorted(set(RACK.values()))
 LEASE_S = 2.5
+REAL_REQUESTS = ["stop", "start", "move_real", "create_real", "set_spec"]
 
 
 def unfinished(items: list[Item]) -> list[Item]:
@@ -38,15 +41,16 @@ class Operators:
         self.sent: list[Item | None] = []
         self.held: list[Item | None] = []  # Decided on, and to be sent late.
         self.names = NAMES[1:] if site.mix.one_rollout else NAMES  # vm-0 can never move.
+        self.names = self.names + STIFF * site.mix.last_resorts
 
     def work(self, rng: Random) -> None:
-        who = rng.choice(OPERATORS)
-        kinds = {
-            kind: weight for kind, weight in (WEIGHTS | self.site.mix.requests).items() if kind not in self.without
-        }
+        who, without = rng.choice(OPERATORS), self.without + ([] if real.NAMES else REAL_REQUESTS)
+        kinds = {kind: weight for kind, weight in (WEIGHTS | self.site.mix.requests).items() if kind not in without}
         while self.site.stormy():
             time.sleep(rng.uniform(0, 0.9))
-            if self.held and rng.random() < 0.08:
+            if sum("cordons" in host for host in self.api.look("hosts")) > 3 and rng.random() < 0.5:
+                self.give_a_host_back(rng)
+            elif self.held and rng.random() < 0.08:
                 self.send(rng, self.held.pop(0) if self.held else None)
             elif asked := getattr(self, rng.choices(list(kinds), list(kinds.values()))[0])(rng):
                 change = self.api.prepare(rng, who, asked[0], **asked[1])
@@ -56,6 +60,13 @@ class Operators:
         self.api.send(rng, change)
         self.sent += [change] * bool(change)
 
+    def give_a_host_back(self, rng: Random) -> None:
+        """A fleet that is mostly cordoned moves nothing."""
+        for host in rng.sample(hosts := [h for h in self.api.look("hosts") if "cordons" in h], min(1, len(hosts))):
+            for owner in sorted({c["owner"] for c in host["cordons"] if c["owner"].startswith("operator")}):
+                request = dict(selector={"hosts": [host["name"]]}, owner=owner)
+                self.send(rng, self.api.prepare(rng, rng.choice(OPERATORS), "UncordonHosts", **request))
+
     def repeat(self, rng: Random) -> None:
         if self.sent:
             self.api.send(rng, rng.choice(self.sent), 1)
@@ -64,7 +75,10 @@ class Operators:
         self.api.change(rng, "viewer-eve", *(asked := self.label(rng))[:1], **asked[1])
 
     def vm(self, rng: Random) -> str:
-        return rng.choice([str(vm["name"]) for vm in self.api.look("vms")] or NAMES)
+        """By Zipf's law, in an order that the seed decides."""
+        names = sorted({str(vm["name"]) for vm in self.api.look("vms")} or NAMES)
+        names.sort(key=lambda name: self.site.random(name).random())
+        return rng.choices(names, [1 / rank for rank in range(1, len(names) + 1)])[0]
 
     def selector(self, rng: Random) -> Item:
         others: list[Item] = [
@@ -102,7 +116,9 @@ class Operators:
         if not self.site.mix.last_resorts:
             return {}
         choice = rng.choice(["PAUSE", "PAUSE", "RESTART", "RESTART", None])
-        return {"when_stuck": choice, "longest_pause_ms": rng.randrange(3000, 6000) * (choice == "PAUSE")}
+        notice = rng.choice([0, rng.randrange(3000, 6000)]) * (choice == "RESTART")
+        pause = rng.randrange(3000, 6000) * (choice == "PAUSE")
+        return {"when_stuck": choice, "longest_pause_ms": pause, "restart_notice_ms": notice}
 
     def create(self, rng: Random) -> tuple[str, Item]:
         taken = {vm["name"] for vm in self.api.look("vms") if vm["state"] != "DELETING"}
@@ -140,7 +156,7 @@ class Operators:
         return "StartMigration", dict(request, settings=self.settings(rng), overrides=self.overrides(rng))
 
     def one_of(self, rng: Random, kind: str) -> str:
-        items = self.api.look(kind)
+        items = self.api.look(kind) + (self.api.look("going") if kind == "migrations" else [])
         return str(rng.choice(rng.choice([unfinished(items)] * 5 + [items]) or items or [{"name": "none"}])["name"])
 
     def cancel(self, rng: Random) -> tuple[str, Item]:
@@ -152,18 +168,93 @@ class Operators:
         return "UpdateMigration", dict(name=name, settings=settings, overrides=self.overrides(rng))
 
     def drain(self, rng: Random) -> tuple[str, Item]:
-        limits = rng.choice([{}, {"parallel": 1}, {"per_host": 1}, {"wait_for_room": True}, {"time_limit_ms": 3000}])
-        request = dict(selector=self.selector(rng), limits=limits, settings=self.settings(rng))
+        request = dict(selector=self.selector(rng), limits=self.drain_limits(rng), settings=self.settings(rng))
+        stiff = [vm["host"] for vm in self.api.look("vms") if vm["name"] in STIFF and "host" in vm]
+        if stiff and rng.random() < 0.5:
+            request["selector"] = {"hosts": [rng.choice(stiff)]}
         return "StartDrain", dict(request, overrides=self.overrides(rng))
+
+    def cap(self, rng: Random) -> int:
+        rates = [3e6, 5e6, 9e6] if self.site.mix.low_caps else [20e6, 30e6, 90e6]
+        return int(rng.choice(rates)) + next(self.values)
+
+    def drain_limits(self, rng: Random) -> Item:
+        parts: list[Item] = [{"parallel": rng.randint(1, 3)}, {"per_host": 1}, {"per_rack": rng.randint(1, 2)}]
+        parts += [{"at_once": True}, {"wait_for_room": True}, {"time_limit_ms": 3000}]
+        limits = {key: value for part in parts if rng.random() < 0.22 for key, value in part.items()}
+        capped = rng.random() < (0.7 if self.site.mix.low_caps else 0.15)
+        return limits | ({"cap_bytes_per_s": self.cap(rng)} if capped else {})
+
+    def migrate_large(self, rng: Random) -> tuple[str, Item]:
+        request = dict(self.migrate(rng)[1], vm=rng.choice(sorted(LARGE)))
+        return "StartMigration", dict(request, settings={"deadline_ms": 25000, "pause_budget_ms": 300})
+
+    def batch(self, rng: Random) -> None:
+        """CreateVms. Each part is recorded as a try of a CreateVm of unknown outcome, and then asked about by its key."""
+        asked = [self.api.prepare(rng, OPERATORS[0], "CreateVm", **self.create(rng)[1]) for _ in range(3)]
+        if len(parts := [part for part in asked if part]) == len(asked):
+            controller = rng.choice(CONTROLLERS)
+            for part in parts:
+                self.site.note("call", controller=controller, status="UNKNOWN", **part)
+            event = self.api.call(controller, "CreateVms", {"vms": [p["request"] for p in parts]}, 3, ev="batch")
+            statuses = [self.api.send(rng, part)["status"] for part in parts]
+            self.site.note("batch_outcome", t0=event["t0"], status=event["status"], parts=statuses)
+
+    def arriving(self, rng: Random) -> Item:
+        """A copy that is arriving now, by preference a slow one."""
+        for _ in range(40):
+            if copies := [copy for copy in self.site.find(state="incoming") if copy["vm"] != "vm-0"]:
+                return rng.choice([copy for copy in copies if copy["vm"] not in HOT] or copies)
+            time.sleep(0.02)
+        return {}
+
+    def ambush(self, rng: Random) -> None:
+        """Cordons the host that a VM is arriving on, for a few seconds."""
+        if copy := self.arriving(rng):
+            request = dict(selector={"hosts": [self.site.names[copy["host"]]]}, reason="ambush")
+            if name := self.api.change(rng, OPERATORS[1], "CordonHosts", **request).get("reply", {}).get("name"):
+                self.site.spawn(self.lift_later, Random(rng.random()), name)
+
+    def lift_later(self, rng: Random, name: str) -> None:
+        time.sleep(rng.uniform(2, 4))
+        self.api.change(rng, OPERATORS[1], "UncordonHosts", cordon=name, owner="")
+
+    def veto(self, rng: Random) -> tuple[str, Item] | None:
+        """Cancels a migration whose VM is arriving."""
+        vm = self.arriving(rng).get("vm")
+        names = [m["name"] for m in self.api.look("going") if m["vm"] == vm]
+        return ("CancelMigration", dict(name=names[-1])) if names else None
+
+    def keep_moving(self, rng: Random, vm: str) -> None:
+        while self.site.stormy():
+            settings = {
+                "deadline_ms": 12000 if vm in real.NAMES else 4000,
+                "pause_budget_ms": 900 if vm in real.NAMES else 300,
+            }
+            request = dict(vm=vm, destination=rng.choice(["", "", rng.choice(HOSTS)]), priority=5, settings=settings)
+            overrides = {"budget": False, "emergency": True}
+            change = self.api.prepare(rng, OPERATORS[0], "StartMigration", overrides=overrides, **request)
+            event = self.api.call(rng.choice(CONTROLLERS), patience=0.7, **change) if change else {"status": ""}
+            if event["status"] in UNKNOWN:
+                event = self.api.send(rng, change)
+            name = event.get("reply", {}).get("name")
+            time.sleep(0.1 if name else 0.25)
+            while name and self.site.stormy():
+                shown = self.api.read(rng, "GetMigration", name=name).get("reply", {"state": "FAILED"})
+                name = shown["state"] in ("QUEUED", "RUNNING") and name
+                time.sleep(0.05 * bool(name))
 
     def dry_run(self, rng: Random) -> None:
         self.api.read(rng, "StartDrain", selector=self.selector(rng), dry_run=True)
         self.api.read(rng, "StartRollout", name="dry", all_hosts=True, limits={"max_hosts": 2}, dry_run=True)
 
     def steer_drain(self, rng: Random) -> tuple[str, Item]:
-        method = rng.choice(["PauseDrain", "ResumeDrain", "ResumeDrain", "CancelDrain", "UpdateDrain"])
-        cap = {"cap_bytes_per_s": 30_000_000 + next(self.values)} if method == "UpdateDrain" else {}
-        return method, dict(name=self.one_of(rng, "drains"), **cap)
+        method = rng.choice(["PauseDrain", "ResumeDrain", "ResumeDrain", "CancelDrain", "UpdateDrain", "UpdateDrain"])
+        changes = [
+            {"cap_bytes_per_s": self.cap(rng)},
+            {rng.choice(["parallel", "per_host", "per_rack"]): rng.randint(0, 2)},
+        ]
+        return method, dict(name=self.one_of(rng, "drains"), **(rng.choice(changes) if method == "UpdateDrain" else {}))
 
     def cordon(self, rng: Random) -> tuple[str, Item]:
         return "CordonHosts", dict(selector=self.selector(rng), reason="work")
@@ -197,7 +288,7 @@ class Operators:
         return "RestartVm", dict(name=self.vm(rng), elsewhere=rng.random() < 0.5)
 
     def bandwidth(self, rng: Random) -> tuple[str, Item]:
-        cap = {"cap_bytes_per_s": rng.choice([20_000_000, 90_000_000]) + next(self.values)}
+        cap = {"cap_bytes_per_s": self.cap(rng)}
         if rng.random() < 0.3:
             return "SetRackBandwidth", dict(racks=[rng.choice(RACKS)], bandwidth=cap)
         return "SetHostBandwidth", dict(selector={"hosts": [rng.choice(HOSTS)]}, bandwidth=cap)

@@ -13,8 +13,9 @@ UNKNOWN = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "UNKNOWN", "INTERNAL", "OVERLOADE
 OVER = ("COMPLETED", "FAILED", "RELOCATED", "OUTCOME_LOST", "FINISHED", "INCOMPLETE", "CANCELLED")
 POLICY_FIELDS: tuple[str, ...]
 POLICY_FIELDS = ("group", "spread", "pause_budget_ms", "max_guest_loss_ms", "priority", "notice_ms", "window")
-POLICY_FIELDS += ("when_stuck", "longest_pause_ms")
+POLICY_FIELDS += ("when_stuck", "longest_pause_ms", "restart_notice_ms")
 EVER = math.inf
+TAKES_HOLD = 1  # A fault of the storage is noted first, and is in force on every host this much later.
 
 
 def grouped(items: Iterable[Any], key: Any) -> dict[Any, list[Any]]:

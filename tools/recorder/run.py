@@ -8,13 +8,13 @@ from collections.abc import Iterator
 from time import monotonic as now
 from typing import Any
 
-from . import Item, guests, probes, real
+from . import Item, guests, probes, real, witnesses
 from .api import Api
 from .faults import Faults
 from .mixes import Mix
 from .operators import Operators, unfinished
 from .recent import Counter
-from .site import CONTROLLERS, HOSTS, IP, STORE, STORES, THIEVES, TOP, Site, sh
+from .site import CONTROLLERS, HOSTS, IP, RACK, STORE, STORES, THIEVES, TOP, Site, sh
 
 SETTLES_WITHIN, WITH_A_PENDING_CUT, ROLLOUT_ENDS_WITHIN = 60, 200, 240
 FENCING = {"wait_ms": 3000, "max_cuts": 2, "period_ms": 40000}
@@ -80,9 +80,13 @@ class Run:
         site.spawn(api.follow_migrations, site.random("watch"))
         site.spawn(probes.use_command_line, api, site.random("command line"))
         site.spawn(real.follow_history, site)
+        site.spawn(witnesses.count_bytes, site)
+        site.spawn(witnesses.count_claims, site)
+        site.spawn(witnesses.compare_filters, api, site.random("filters"))
+        site.spawn(witnesses.follow_tokens, api, site.random("tokens"))
 
     def create_vms(self) -> None:
-        for _ in guests.NAMES[2:]:
+        for _ in self.people.names[1:]:
             self.ask("CreateVm", **self.people.create(self.rng)[1])
             self.api.snapshot(CONTROLLERS[0], "vms")
         for name in real.NAMES if "create_real" not in self.options.without else []:
@@ -103,6 +107,7 @@ class Run:
         actors: list[Any] = [self.faults.strike] * self.options.faults + [self.people.work] * self.options.operators
         if "rollouts" not in self.options.without:
             actors += [self.people.run_rollouts, *self.workers(), self.people.steer_rollouts]
+        actors += [lambda rng, vm=vm: self.people.keep_moving(rng, vm) for vm in guests.HOT[: self.site.mix.movers]]
         actors += [self.counter.write, lambda _: self.upgrade(is_last)]
         with self.site.acting(f"actor {number}", actors, seconds):
             if is_last and self.site.mix.ending == "restore" and "restore" not in self.options.without:
@@ -112,7 +117,36 @@ class Run:
             self.finish_rollout(number)
         if calm := self.settle():
             probes.send_bad_requests(self.api, self.rng)
-        return calm
+            for _ in range(self.site.mix.rehearsals):
+                self.rehearse()
+        return calm and (not self.site.mix.rehearsals or self.settle())
+
+    def rehearse(self) -> None:
+        """With no fault and no other request: a dry run, and at once the same drain."""
+        rng, people = self.rng, self.people
+        if rng.random() < 0.5:
+            self.ask(*(asked := people.policy(rng))[:1], **asked[1])
+        limits = people.drain_limits(rng) | {"wait_for_room": False, "time_limit_ms": rng.choice([0, 0, 6000, 12000])}
+        racks = {"racks": rng.sample(sorted(set(RACK.values())), 2)}
+        request: Item = dict(selector=rng.choice([people.selector(rng)] * 3 + [racks]), limits=limits)
+        request.update(settings={"deadline_ms": 4000, "pause_budget_ms": 300}, overrides={"emergency": False})
+        if any("window" in vm.get("policy", {}) for vm in self.api.snapshot(CONTROLLERS[0], "vms") or []):
+            limits["time_limit_ms"] = 12000
+        dry = self.api.read(rng, "StartDrain", dry_run=True, **request)
+        if "reply" not in dry or "reply" not in (drain := self.ask("StartDrain", **request)):
+            return
+        while unfinished([drain["reply"]]) and now() < dry["t0"] + 45:
+            time.sleep(0.2)
+            drain = {**drain, **self.api.read(rng, "GetDrain", name=drain["reply"]["name"])}
+        facts = dict(request=request, dry=dry["reply"], drain=drain["reply"], vms=self.api.look("vms"))
+        self.site.note("rehearsal", t0=dry["t0"], **facts)
+        self.ask("UndrainHosts", cordon=drain["reply"]["name"], owner="")
+        while self.api.look("going") and now() < dry["t0"] + 60:
+            time.sleep(0.3)
+        time.sleep(0.7)
+
+    def nothing(self) -> None:
+        """An ending that loses no records."""
 
     def upgrade(self, to_the_end: bool) -> None:
         while self.site.old and (self.site.stormy() or to_the_end):
@@ -197,7 +231,12 @@ class Run:
         self.people.without = (
             "create create_real delete restart stop start repeat label policy bandwidth revoke".split()
         )
-        self.faults.without = "power_off kill_vm blackout rack silence retire freeze freeze_vm fence storage".split()
+        self.faults.without = (
+            "power_off kill_vm blackout rack silence retire freeze freeze_vm fence storage absence".split()
+        )
+        self.people.without += ["batch"]
+        if self.site.mix.power_orders:
+            self.people.without = [kind for kind in self.people.without if kind not in ("stop", "start")]
         self.people.without += self.options.without
         self.faults.without += self.options.without
         self.people.held.clear()
@@ -212,9 +251,17 @@ class Run:
         self.site.note("restoring", stormy=True)
         for i in range(len(THIEVES)):
             with self.harmless_storm(i), contextlib.ExitStack() as locks:
+                if self.site.mix.power_orders and real.NAMES:
+                    self.ask("StopVm", name=self.rng.choice(real.NAMES), force=True)
+                    time.sleep(self.rng.choice([0, 1.5]))
                 if self.back_up(i):
                     name, policy = f"vm-{len(guests.NAMES) + i}", {"priority": i + 1, "pause_budget_ms": 280}
                     self.ask("CreateVm", name=name, spec=guests.spec_of(name, next(self.people.ids)), policy=policy)
+                    for guest in real.NAMES if self.site.mix.power_orders else []:
+                        stopped = (
+                            self.api.read(self.rng, "GetVm", name=guest).get("reply", {}).get("state") == "STOPPED"
+                        )
+                        self.ask("StartVm", name=guest) if stopped else self.ask("StopVm", name=guest, force=True)
                     time.sleep(self.rng.choice([0, 2, 8]))
                     for member in STORES:
                         locks.enter_context(self.faults.locks[member])

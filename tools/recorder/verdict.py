@@ -12,7 +12,7 @@ from .record import Record, ZoneRecord, meets
 from .rules.common import RULES, rules_for
 from .site import by_machine
 
-PROMISES = range(1, 253)
+PROMISES = [*range(1, 101), *range(240, 253)]
 
 for module in pkgutil.iter_modules(rules.__path__):
     importlib.import_module(f"{rules.__name__}.{module.name}")

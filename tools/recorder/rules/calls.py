@@ -6,7 +6,8 @@ from typing import Any
 
 from .. import Item
 from ..record import EVER, OVER, UNKNOWN, Record, grouped
-from .common import REFUSALS, Cases, in_order, rule, said, who
+from .common import REFUSALS, Cases, accepted, in_order, known_from, rule, said, who
+from .revocations import holder
 
 
 @rule(48, 49, 71)
@@ -17,13 +18,15 @@ def a_key_has_one_outcome(r: Record) -> Cases:
         yield len(outcomes) <= 1 and len(
             ids
         ) <= 1, f"{said(change)}: {[(a['status'], a.get('said'), round(a['t0'], 2)) for a in change['answers']]}"
+        if any("pending" in each for each in change["tries"]):
+            yield change["status"] in ("OK", "UNKNOWN"), f"{said(change)} was called stored, and was {change['status']}"
         viewer = change["who"].startswith("viewer")
         for each in change["tries"]:
             allowed = ("PERMISSION_DENIED",) if viewer else ("OK", *REFUSALS)
             yield each["status"] in allowed + UNKNOWN, f"{said(each)}: {each['status']} {each.get('said')}"
 
 
-@rule(53, 47, 48, 49, 94, 149, 187)
+@rule(53, 47, 48, 49, 94)
 def the_audit_trail_is_whole(r: Record) -> Cases:
     entries = grouped(r.final["entries"], lambda entry: (entry["call"], entry.get("caller")))
     asked = grouped(sum(r.changes.values(), []), lambda c: (c["method"], c["who"].replace("-", ":")))
@@ -43,7 +46,7 @@ def the_audit_trail_is_whole(r: Record) -> Cases:
         yield a["reply"]["name"] < b["reply"]["name"], f"by their names, {said(a)} is after {said(b)}"
 
 
-@rule(46, 32, 44, 38, 1, 111)
+@rule(46, 32, 44, 38, 1)
 def answers_never_go_back(r: Record) -> Cases:
     rising = {
         "vms": ["epoch"],
@@ -69,28 +72,62 @@ def settings_written(r: Record) -> Iterator[tuple[Any, Item, Any]]:
     for change in r.changes["SetHostBandwidth"]:
         request, field = change["request"], "cap_bytes_per_s"
         yield ("hosts", request["selector"]["hosts"][0], "link", field), change, request["bandwidth"][field]
-    for change in r.changes["UpdateDrain"]:
-        yield ("drains", change["request"]["name"], "limits", "cap_bytes_per_s"), change, change["request"][
-            "cap_bytes_per_s"
-        ]
+    for field in ("cap_bytes_per_s", "parallel", "per_host", "per_rack"):
+        for change in [c for c in r.changes["UpdateDrain"] if field in c["request"]]:
+            yield ("drains", change["request"]["name"], "limits", field), change, change["request"][field] or None
+        for change in [c for c in r.changes["StartDrain"] if c["sure"]]:
+            first = {**change, "method": "CreateVm", "t0": -1, "t1": -1}  # It comes before any other.
+            yield ("drains", change["reply"]["name"], "limits", field), first, change["request"].get("limits", {}).get(
+                field
+            )
     for (vm, field), writes in list(r.policy_writes.items()):
         for write in writes:
             yield ("vms", vm, "policy", field), write, write["value"]
 
 
-@rule(46, 47, 49, 145, 149)
+@rule(46, 47, 49)
 def settings_read_as_written(r: Record) -> Cases:
     removed = {c["request"]["name"] for c in r.changes["RemoveHost"]}
     for (kind, name, part, key), written in grouped(settings_written(r), lambda each: each[0]).items():
         writes = [{**change, "value": value} for _, change, value in written]
+        since = known_from(writes) if kind == "drains" else -EVER  # Its start may be unanswered, or a rollout's.
         writes += [{"value": None, "t0": -EVER, "t1": -EVER, "sure": True}] * (kind != "vms")
-        for view in r.views[kind][name] if name not in removed else []:
+        for view in [v for v in r.views[kind][name] if v["t0"] > since and name not in removed]:
             value, allowed = view.get(part, {}).get(key) or None, r.possible(writes, view["t0"], view["t1"])
             held = any(value == write["value"] for write in allowed)
             yield held, held or f"{key} of {name} was {value} at {view['t0']:.0f}, after {[w['value'] for w in allowed]}"
 
 
-@rule(66, 182)
+def left_by_a_restore(r: Record, call: Item, loss: float) -> bool:
+    """A restore pauses drains, and keeps revocations."""
+    name, method = call["request"].get("name"), call["method"]
+    if method == "RevokeCertificate":
+        orders = [c for c in accepted(r, method, "LiftRevocation") if c["request"]["name"] == name]
+        never = {"method": "", "t0": -EVER, "t1": -EVER, "sure": True}
+        return {c["method"] for c in r.possible([never, *orders], loss, call["t0"])} == {method}
+    return bool(method == "PauseDrain")
+
+
+def changed_nothing(r: Record, call: Item, loss: float) -> bool:
+    """What it asks for was so already, by the last look between the restore and its first try since the loss."""
+    name, method, key = call["request"].get("name"), call["method"], call["request"]["idempotency_key"]
+    restored = min([e["t0"] for e in r.of["restored"] if e["t0"] > loss], default=EVER)
+    tried = min(c["t0"] for c in r.of["call"] if c["request"].get("idempotency_key") == key and c["t1"] > loss)
+    looks = [c for c in r.of["call"] + r.of["admission"] if restored < c["t0"] and c["t1"] < tried]
+    if method == "RevokeCertificate":
+        seen = [
+            c["status"] != "OK"
+            for c in looks
+            if c["ev"] == "admission" and holder(c) == name and c["status"] not in UNKNOWN
+        ]
+    else:
+        wanted = {"PauseDrain": "PAUSED", "ResumeDrain": "RUNNING", "CancelDrain": "CANCELLED"}.get(method)
+        drains = [d for c in looks if c["method"] == "ListDrains" for d in c.get("reply", {}).get("drains", [])]
+        seen = [drain["state"] == wanted for drain in drains if drain["name"] == name]
+    return bool(seen[-1]) if seen else left_by_a_restore(r, call, loss)
+
+
+@rule(66)
 def late_requests_are_refused(r: Record) -> Cases:
     subjects = [(what, change) for what, change, _ in settings_written(r) if change["method"] != "CreateVm"]
     for method in ("PauseRollout", "ResumeRollout", "StartRollout"):
@@ -99,20 +136,25 @@ def late_requests_are_refused(r: Record) -> Cases:
         subjects += [((method, change["decided"]["id"]), change) for change in r.changes[method]]
     subjects += [(("max_hosts", c["request"]["name"]), c) for c in r.changes["UpdateRollout"]]
     subjects += [("fencing", change) for change in r.changes["SetFencing"]]
-    subjects += [(c["request"]["name"], c) for c in r.changes["PauseDrain"] + r.changes["ResumeDrain"]]
     for pairs in grouped(subjects, lambda each: each[0]).values():
         for late, other in itertools.permutations([change for _, change in pairs if change["sure"]], 2):
             overtaken = late["decided"]["t1"] < other["t0"] and other["t1"] < late["t0"]
             yield not overtaken, overtaken and f"{said(late)} was decided before {said(other)}, and undid it"
+    # A late pause or resume that asks for what is so already is accepted. It must not be one that changes the state.
+    for changes in grouped(r.changes["PauseDrain"] + r.changes["ResumeDrain"], lambda c: c["request"]["name"]).values():
+        for late, other in itertools.permutations([change for change in changes if change["sure"]], 2):
+            if late["decided"]["t1"] < other["t0"] and other["t1"] < late["t0"]:
+                rivals = [c for c in changes if c is not late]
+                so_already = late["method"] in [c["method"] for c in r.possible(rivals, late["t0"], late["t1"])]
+                yield so_already, f"{said(late)} was decided before {said(other)}, and undid it"
     losses = [e for e in r.of["restoring"] if not e.get("stormy")]
     spans = [
         (max(c["t1"] for c in r.of["command"] if "backup" in c["words"] and c["t1"] < e["t0"]), e["t0"]) for e in losses
     ]
-    for call in r.of["call"]:
-        if call.get("decided") and any(
-            a < call["decided"]["t0"] and call["decided"]["t1"] < b < call["t0"] - 1 for a, b in spans
-        ):
+    for (backup, loss), call in itertools.product(spans, [c for c in r.of["call"] if c.get("decided")]):
+        if backup < call["decided"]["t0"] and call["decided"]["t1"] < loss < call["t0"] - 1:
             nothing = call["method"] == "TakeRolloutHost" and not call.get("reply", {}).get("host")
+            nothing |= call["status"] == "OK" and changed_nothing(r, call, loss)
             yield call["status"] != "OK" or nothing, f"{said(call)} was accepted, though a restore lost its etag"
 
 
@@ -150,13 +192,28 @@ def pages_give_every_item(r: Record) -> Cases:
                 yield views[0]["name"] in names, f"the pages of {kind} at {listing['t0']:.2f} lack {views[0]['name']}"
 
 
+def read_something_later(migration: Item, items: list[Item], by_name: dict[str, Item]) -> bool:
+    """A watch gives changes in their order. What was over before its first message may be from its opening list."""
+    over = min(migration["ended"], migration["finished"] + 3)
+    return any(
+        other["created"] > over or item["state"] in OVER and other["finished"] > max(over, items[0]["t1"])
+        for item in items
+        if (other := by_name.get(item["name"]))
+    )
+
+
 @rule(52)
 def watches_miss_no_ending(r: Record) -> Cases:
-    told = grouped(r.of["watched"], "number")
+    told, by_name = grouped(r.of["watched"], "number"), {m["name"]: m for m in r.migrations}
     for stream in [s for s in r.of["stream"] if s["method"] == "WatchMigrations" and s["t1"] < r.restored]:
         heard, wanted = grouped(told[stream["number"]], "name"), stream["request"]
         for a, b in [pair for items in heard.values() for pair in itertools.pairwise(items)]:
             yield a["attempts"] <= b["attempts"] and (a["state"] not in OVER or a["state"] == b["state"]), f"{a}, {b}"
+        # A client that was still reading in its last second may have had a backlog. One that was not has had everything.
+        is_idle = all(e["t1"] < stream["t1"] - 1 for e in told[stream["number"]])
+        is_idle &= sum(stream["t1"] - 1 < c["t0"] and c["t1"] < stream["t1"] for c in r.calls) > 9  # The recorder ran.
+        is_idle &= any(0 <= stream["t1"] - stream["t0"] - patience < 0.15 for patience in (2, 6, 15))
+        newest = max([name for name in heard if heard[name]], default="")
         if stream["status"] == "DEADLINE_EXCEEDED" and all(
             f["nodes"][0].startswith("host") for f in r.faults(stream["t0"] - 8, stream["t1"])
         ):
@@ -164,10 +221,14 @@ def watches_miss_no_ending(r: Record) -> Cases:
                 hosts = [m["source"], m.get("destination", ""), *m.get("earlier_hosts", [])]
                 if (wanted.get("host") in hosts or wanted.get("vm") == m["vm"]) and m["finished"] < stream["t1"] - 3:
                     ended = any(item["state"] in OVER for item in heard[m["name"]])
-                    yield ended or stream["t1"] - stream["t0"] < 1, f"the watch {stream} missed the end of {m['name']}"
+                    unread = not is_idle and (m["name"] > newest or m["finished"] > stream["t0"])
+                    unread = unread and not read_something_later(m, told[stream["number"]], by_name)
+                    yield ended or unread or stream["t1"] - stream[
+                        "t0"
+                    ] < 1, f"the watch {stream} missed the end of {m['name']}"
 
 
-@rule(49, 125, 130, 182, 185)
+@rule(49)
 def bad_requests_are_refused(r: Record) -> Cases:
     for call in [call for call in r.of["bad_request"] if call["status"] not in UNKNOWN]:
         yield call["status"] == call["expected"], f"{said(call)}: {call['status']} {call.get('said')}"
@@ -184,7 +245,7 @@ def a_removed_host_held_no_vm(r: Record) -> Cases:
         yield not held, f"{said(change)} was accepted beside {held}"
 
 
-@rule(186)
+@rule()
 def a_vm_is_not_deleted_under_an_operators_migration(r: Record) -> Cases:
     asked = grouped([c for c in r.changes["StartMigration"] if c["sure"]], lambda c: c["decided"]["id"])
     for change in [c for c in r.changes["DeleteVm"] if c["sure"]]:

@@ -64,15 +64,17 @@ def only_its_owner_lifts_a_cordon(r: Record) -> Cases:
                     yield has, f"{host} lacked the cordon of {said(change)}"
 
 
-@rule(136)
+@rule()
 def a_drain_keeps_its_time_limit(r: Record) -> Cases:
     for c in [c for c in r.changes["StartDrain"] if c["sure"] and c["request"].get("limits", {}).get("time_limit_ms")]:
         for v in r.views["drains"][c["reply"]["name"]]:
-            if v["t0"] > c["t1"] + 6 and control_is_sound(r, c["t0"], v["t1"]):
+            if v["t0"] > c["t1"] + c["request"]["limits"]["time_limit_ms"] / 1000 + 3 and control_is_sound(
+                r, c["t0"], v["t1"]
+            ):
                 yield v["state"] in OVER, f"{v['name']} outlasted {said(c)}"
 
 
-@rule(134, 157)
+@rule()
 def a_cancelled_drain_begins_nothing(r: Record) -> Cases:
     for name, views in r.views["drains"].items():
         over = min([v["t1"] for v in views if v["state"] in OVER], default=EVER)

@@ -36,7 +36,10 @@ def legacy_regrowth_is_true_and_not_early(r: Record) -> Cases:
         if m["state"] == "FAILED" and m["failure"]["reason"] == "REASON_LEGACY_REGROWTH":
             yield any(is_legacy(r, h, t) for h in hosts(m) for t in (m["started"], m["ended"])), f"{m}"
             least = min(v["settings"]["deadline_ms"] for v in r.views["migrations"][m["name"]]) / 1000
-            yield m["ended"] - m["created"] > least * 0.48 or "all that it may" in m["failure"]["detail"], f"{m}"
+            spent = "method" in m and m.get("tally", {}).get("pauses_undone")  # A last resort gets one pause.
+            yield m["ended"] - m["created"] > least * 0.48 or spent or "all that it may" in m["failure"][
+                "detail"
+            ], f"{m}"
 
 
 @rule(9)

@@ -5,7 +5,7 @@ import itertools
 from .. import Item
 from ..record import EVER, Record, grouped, meets
 from ..site import by_machine
-from .common import Cases, rule, said, told
+from .common import Cases, accepted, rule, said, told
 
 
 @rule(13, 17, 61, 63, 70)
@@ -41,7 +41,19 @@ def rounds(r: Record) -> list[tuple[Item, Item]]:
     return [(a, b) for a, b in itertools.pairwise(r.of["settled"]) if b["t0"] > r.restored and not b["left"]]
 
 
-@rule(64, 206, 63)
+def may_have_been_down(r: Record, vm: str, loss: float, until: float) -> bool:
+    """For a cause that is not Baton's: it had no process when the store was lost, was killed, or was to stop.
+    A stop may take a few seconds to end the process."""
+    copies = [c for c in r.named[vm] if loss < c["end0"] and c["t1"] < until]
+    orders = [c for c in accepted(r, "StopVm", "StartVm") if c["request"]["name"] == vm]
+    return (
+        not any(c["t1"] < loss for c in copies)
+        or any(c["killed"] and c["killed"] < until for c in copies)
+        or any(c["method"] == "StopVm" for c in r.possible(orders, loss - 5, loss))
+    )
+
+
+@rule(64, 63)
 def an_adopted_copy_runs_on(r: Record) -> Cases:
     """That it keeps its writes is for the rules on guests' slots and disks."""
     for call in adoptions(r):
@@ -54,10 +66,15 @@ def an_adopted_copy_runs_on(r: Record) -> Cases:
             yield set(began) <= {"migration", "resume"}, f"after {said(call)}, it started from {began}"
     for before, after in rounds(r):
         lost = {vm["id"] for vm in before["vms"]} - {vm["id"] for vm in after["vms"]}
+        # With no backup, only a process can bring a record back.
+        for new in [e for e in r.of["command"] if "create" in e["words"] and meets(e, before["t1"], after["t1"])]:
+            loss = max(e["t0"] for e in r.of["restoring"] if e["t0"] <= new["t0"])
+            real = [vm for vm in before["vms"] if vm["name"].startswith("real")]
+            lost -= {vm["id"] for vm in real if may_have_been_down(r, vm["name"], loss, after["t1"])}
         yield not lost, f"VMs {lost} were gone at {after['t1']:.1f}"
 
 
-@rule(208)
+@rule()
 def policies_outlast_restores_and_adoptions(r: Record) -> Cases:
     """But for that of a VM which lost its record, and whose agent restarted meanwhile."""
     created = [c["request"] for c in r.of["call"] if c["method"] == "CreateVm" and c["t0"] > r.restored]
@@ -75,7 +92,7 @@ def policies_outlast_restores_and_adoptions(r: Record) -> Cases:
                 yield vm.get("policy", {}) == due[vm["name"]], what
 
 
-@rule(206, 70, 85)
+@rule(70, 85)
 def a_renamed_host_keeps_its_settings_and_its_power(r: Record) -> Cases:
     for before, after in rounds(r):
         for e in [e for e in r.of["renamed"] if meets(e, before["t1"], after["t1"])]:

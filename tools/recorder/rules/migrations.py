@@ -78,7 +78,14 @@ def what_is_over_takes_no_settings(r: Record) -> Cases:
 
 @rule(34, 42, 45)
 def limits_hold(r: Record) -> Cases:
-    drains = {name: views[0].get("limits", {}) for name, views in r.views["drains"].items()}
+    """A drain's limit holds until somebody asks to change that one. From then on steering.py judges it."""
+    updates = grouped(r.changes["UpdateDrain"], lambda c: c["request"]["name"])
+
+    def limit(drain: str, field: str, until: float) -> float:
+        changed = min([c["t0"] for c in updates[drain] if field in c["request"]], default=EVER)
+        views = [v for v in r.views["drains"].get(drain, [])[:1] if max(v["t1"], until) < changed]
+        return float(views[0].get("limits", {}).get(field, EVER)) if views else EVER
+
     for call in r.ok["ListMigrations"]:
         items = call["reply"].get("migrations", [])
         running, when = [m for m in items if m["state"] == "RUNNING"], f"at {call['t0']:.2f}"
@@ -86,17 +93,15 @@ def limits_hold(r: Record) -> Cases:
         yield len(holding) == len(set(holding)), f"a VM had two migrations {when}"
         yield len(running) <= FLEET_LIMIT, f"{len(running)} migrations ran {when}"
         for drain, its in grouped(running, "drain").items():
-            limits = drains.get(drain, {})
-            yield len(its) <= limits.get("parallel", EVER), f"drain {drain} had {len(its)} migrations {when}"
-            yield max(map(len, grouped(its, "source").values())) <= limits.get(
-                "per_host", EVER
-            ), f"{drain} per host {when}"
+            yield len(its) <= limit(drain, "parallel", call["t1"]), f"drain {drain} had {len(its)} migrations {when}"
+            most = max(map(len, grouped(its, "source").values()))
+            yield most <= limit(drain, "per_host", call["t1"]), f"{drain} per host {when}"
     for views in r.views["hosts"].values():
         for host in views:
             yield host.get("vms", 0) + host.get("reserved_slots", 0) <= host["vm_slots"], f"overbooked: {host}"
 
 
-@rule(102, 104, 25)
+@rule(25)
 def a_guest_loses_only_its_allowance(r: Record) -> Cases:
     for m in r.migrations:
         settings, tally = [view["settings"] for view in r.views["migrations"][m["name"]]], m.get("tally", {})
@@ -146,7 +151,7 @@ def a_broken_link_fails_no_easy_migration(r: Record) -> Cases:
             ), f"{m['name']} {m['vm']} {m['ended']:.1f} {m.get('failure')}"
 
 
-@rule(121, 125)
+@rule()
 def a_deadline_is_the_operators(r: Record) -> Cases:
     for c in [c for c in r.changes["StartMigration"] if c["sure"]]:
         name = c["reply"]["name"]
@@ -160,7 +165,7 @@ def a_deadline_is_the_operators(r: Record) -> Cases:
             yield v["settings"]["deadline_ms"] in allowed, f"{name} had {v['settings']['deadline_ms']}, after {allowed}"
 
 
-@rule(32, 187)
+@rule(32)
 def an_ending_never_changes(r: Record) -> Cases:
     for name, views in r.views["migrations"].items():
         ended = {
@@ -188,7 +193,7 @@ def cancelled_means_that_somebody_asked(r: Record) -> Cases:
             ), f"{m['name']} {m['vm']} {m['ended']:.1f} {m['failure']}"
 
 
-@rule(124)
+@rule()
 def an_unfinished_migration_says_why(r: Record) -> Cases:
     for name, views in r.views["migrations"].items():
         mute = [v["t0"] for v in views if v["state"] not in OVER and not v.get("waiting_for")]

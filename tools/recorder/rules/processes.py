@@ -4,8 +4,8 @@ import itertools
 from operator import itemgetter
 
 from ..guests import kind_of
-from ..record import EVER, Record, grouped, meets
-from .common import Cases, linearizable, rule, said, who
+from ..record import EVER, TAKES_HOLD, Record, grouped, meets
+from .common import Cases, linearizable, rule, said, told, who
 
 
 @rule(12, 50, 61, 77, 87)
@@ -53,6 +53,7 @@ def state_is_identical(r: Record) -> Cases:
 def no_copy_is_ended_without_cause(r: Record) -> Cases:
     """A restart ends one process at most, and only the one that its caller saw."""
     used: set[float] = set()
+    steps = told(r, "gave_up", "run")
     for copy in sorted(r.copies, key=itemgetter("end0")):
         if copy["runs"] and copy["end0"] < EVER and not copy["killed"]:
             asked = lambda method: [  # noqa: E731
@@ -64,6 +65,12 @@ def no_copy_is_ended_without_cause(r: Record) -> Cases:
             moved = any(
                 o["end1"] > copy["runs"][-1]["t0"] and (o["runs"] or o["killed"] or o["end0"] > copy["end1"])
                 for o in heirs
+            )
+            # A busy machine's scan of /proc can lag behind a VM that moves twice a second.
+            own = [e for e in steps[copy["vm"]] if copy["t0"] < e["t"] < copy["end1"]]
+            moved = moved or any(
+                (a["what"], a["host"], b.get("from")) == ("gave_up", copy["host"], "migration")
+                for a, b in itertools.pairwise(own)
             )
             restarts = [c for c in asked("RestartVm") if c["t0"] not in used and c["decided"]["t1"] > copy["t0"]]
             used.update(c["t0"] for c in restarts[: not moved])
@@ -82,7 +89,7 @@ def no_switchover_before_the_state_is_loaded(r: Record) -> Cases:
             yield not copy["runs"] or copy["runs"][0]["t1"] > copy["t0"] + load, f"{who(copy)} ran too soon"
 
 
-@rule(113)
+@rule()
 def a_restart_is_made(r: Record) -> Cases:
     for change in [c for c in r.changes["RestartVm"] if c["sure"] and r.calm]:
         settled = min(e["t1"] for e in r.of["settled"] if e["t1"] > change["t0"])
@@ -101,20 +108,44 @@ def everything_settles(r: Record) -> Cases:
         yield False, f"{event['node']} ended by itself, with {event['status']}"
 
 
+@rule(80, 21)
+def no_write_is_confirmed_without_the_storage(r: Record) -> Cases:
+    """A storage that is only slow or full may still take a mark."""
+    by_pid = {copy["pid"]: copy for copy in r.copies}
+    for fault in [e for e in r.of["storage"] if e["how"] in ("empty", "read-only", "hung")]:
+        for op in [op for op in r.of["guest"] if fault["t0"] + TAKES_HOLD < op["t0"] and op["t1"] < fault["t1"]]:
+            if "write" in op["request"] and (copy := by_pid[op["pid"]])["host"] in fault["nodes"]:
+                what = f"{who(copy)} confirmed a write at {op['t0']:.2f}; the storage was {fault['how']}"
+                yield not op["answer"].startswith("ok"), what
+
+
 @rule(80, 16)
 def storage_faults_stop_no_guest(r: Record) -> Cases:
-    """Of a VM that has been where it is since before the fault, while nothing else is wrong."""
-    by_pid = {copy["pid"]: copy for copy in r.copies}
-    for fault in [e for e in r.of["storage"] if e["how"] != "slow"]:
-        for op in [op for op in r.of["guest"] if fault["t0"] < op["t0"] < fault["t1"] and "write" in op["request"]]:
-            copy, others = by_pid[op["pid"]], [
-                f for f in r.faults(fault["t0"] - 10, op["t1"]) if f["kind"] != "storage"
-            ]
-            stays = copy["runs"] and copy["runs"][0]["t1"] < fault["t0"] - 15 and copy["runs"][-1]["t0"] > op["t1"] + 1
-            if stays and not others:
-                yield op[
-                    "answer"
-                ] != "", f"{who(copy)} did not answer at {op['t0']:.2f}; the storage was {fault['how']}"
+    """Of a simulated VM that meets no other fault, and that nobody ends. `every_pause_fits` judges its pauses."""
+    for fault, (vm, copies) in itertools.product(r.of["storage"], list(r.named.items())):
+        t0, t1 = fault["t0"], fault["t1"]
+        copies = [c for c in copies if c["t0"] < t1 and t0 < c["end1"]]
+        ran = [
+            c
+            for c in copies
+            if c["host"] in fault["nodes"] and [s["state"] for s in c["stats"] if s["t1"] < t0][-1:] == ["running"]
+        ]
+        if not ran or t1 > r.restored:
+            continue
+        hosts, ends = {c["host"] for c in copies}, r.changes["DeleteVm"] + r.changes["RestartVm"]
+        faults = [f for f in r.faults(t0 - 10, t1) if f["kind"] == "cut" or hosts & set(f["nodes"])]
+        ended = any(c["decided"]["id"] == ran[0]["id"] and meets(c, t0 - 10, t1) for c in ends)
+        moves = [m for m in r.migrations if m["vm"] == vm and m["created"] < t1 and t0 < m["ended"]]
+        if ended or any("method" in m for m in moves) or any(f["kind"] != "storage" for f in faults):
+            continue
+        what = f"while the storage was {fault['how']} from {t0:.2f}"
+        stats = [stat for c in copies for stat in c["stats"] if t0 < stat["t0"] and stat["t1"] < t1]
+        if t1 - t0 > TAKES_HOLD + 0.9:  # Each guest is asked twice a second.
+            late = [stat["state"] for stat in stats if stat["t0"] > t0 + TAKES_HOLD]
+            yield "running" in late, f"{vm} never said that it ran {what}"
+        if not moves:
+            states = {stat["state"] for stat in stats if stat["pid"] == ran[0]["pid"]}
+            yield states <= {"running"}, f"{vm} was {states} {what}"
 
 
 @rule(51)

@@ -1,10 +1,11 @@
 """Rules on real guests."""
 
 import itertools
+from operator import itemgetter
 
 from .. import Item
 from ..record import EVER, Record, grouped, meets
-from .common import Cases, linearizable, logged, rule, said, told
+from .common import Cases, accepted, linearizable, logged, rule, said, told
 
 
 def answered(r: Record, word: str) -> dict[str, list[Item]]:
@@ -13,6 +14,14 @@ def answered(r: Record, word: str) -> dict[str, list[Item]]:
 
 def orders(r: Record, vm: str, *methods: str) -> list[Item]:
     return [c for method in methods for c in r.changes[method] if c["request"]["name"] == vm]
+
+
+def use_up(unused: list[Item], t0: float, t1: float) -> bool:
+    """Takes out one order that can have acted between those times: the one that is of least use later."""
+    fitting = [c for c in unused if meets(c, t0, t1)]
+    if fitting:
+        unused.remove(min(fitting, key=itemgetter("t1")))
+    return bool(fitting)
 
 
 @rule(3, 98, 21)
@@ -29,7 +38,7 @@ def real_disks_are_linearizable(r: Record) -> Cases:
         yield from linearizable(f"slot {slot} of {vm}", writes, reads)
 
 
-@rule(97, 14, 180)
+@rule(97, 14)
 def real_guests_find_their_state_whole(r: Record) -> Cases:
     full = any(e["how"] == "full" for e in r.of["storage"])
     for op in itertools.chain(*answered(r, "audit").values()):
@@ -43,28 +52,28 @@ def real_guests_find_their_state_whole(r: Record) -> Cases:
             yield boot != later_boot or pages <= later_pages, f"{vm} went back at {b['t0']:.2f}"
 
 
-@rule(17, 172, 176)
+@rule(17)
 def qemu_dies_only_if_it_is_killed(r: Record) -> Cases:
     for line in [line for line in logged(r) if line["message"] == "process_failed" and "QEMU" in line["detail"]]:
         yield "SIG" not in line["detail"] or "SIGKILL" in line["detail"], line["detail"]
 
 
-@rule(16, 17, 179, 98)
+@rule(16, 17, 98)
 def real_guests_reboot_only_for_cause(r: Record) -> Cases:
-    """An order, the death of its last copy, or that of a destination which it had been given up to."""
+    """An order, the death of its last copy, or that of a destination which it had been given up to.
+    One order accounts for one boot."""
     for vm, events in told(r, "run", "gave_up").items():
+        ends = [c for c in accepted(r, "StopVm", "RestartVm", "DeleteVm") if c["request"]["name"] == vm]
+        starts = [c for c in accepted(r, "StartVm", "CreateVm") if c["request"]["name"] == vm]
         for a, b in itertools.pairwise(events if vm.startswith("real") else []):
             if b.get("from") in ("boot", "restart"):
                 began = max(e["t"] for e in events if e["t"] < b["t"] and e.get("from") in ("boot", "restart"))
-                asked = [c for c in orders(r, vm, "StopVm", "RestartVm", "DeleteVm") if meets(c, began - 1, b["t"])]
-                asked += r.shutdowns(vm, began, b["t"])
                 its = r.named[vm] if a["what"] == "gave_up" else [c for c in r.named[vm] if c["host"] == a["host"]]
                 killed = [c for c in its if c["killed"] and a["t"] - 5 < c["killed"] < b["t"]]
-                yield asked or killed, f"{vm} booted at {b['t']:.2f}, after {a['what']} on {a['host']} at {a['t']:.2f}"
+                cause = killed or r.shutdowns(vm, began, b["t"]) or use_up(ends, began - 1, b["t"])
+                yield cause, f"{vm} booted at {b['t']:.2f}, after {a['what']} on {a['host']} at {a['t']:.2f}"
                 if b["from"] == "boot":
-                    yield [
-                        c for c in orders(r, vm, "StartVm", "CreateVm") if meets(c, a["t"], b["t"])
-                    ], f"{b} is no restart"
+                    yield use_up(list(starts) if killed else starts, a["t"], b["t"]), f"{b} is no restart"
 
 
 @rule(99)
@@ -80,14 +89,14 @@ def connections_outlast_moves(r: Record) -> Cases:
             yield len(boots) < 2 or boots[0] != boots[1] or excused, f"{op}"
 
 
-@rule(176)
+@rule()
 def a_spec_changes_only_while_its_guest_is_stopped(r: Record) -> Cases:
     for change in [c for c in r.changes["SetVmSpec"] if c["sure"]]:
         copies = r.named[change["request"]["name"]]
         yield not any(c["t1"] < change["t0"] and change["t1"] < c["end0"] for c in copies), f"{said(change)} as it ran"
 
 
-@rule(176, 177, 120)
+@rule()
 def stopped_means_stopped(r: Record) -> Cases:
     runs = told(r, "run")
     for views in r.views["vms"].values():

@@ -1,11 +1,15 @@
 """Rules on rollouts and policies."""
 
 import itertools
+import re
 
 from .. import Item
 from ..record import EVER, OVER, Record, grouped, meets
 from .calls import settings_written
 from .common import Cases, in_order, rule, said, who
+
+ONE_TRY = 60  # Of a rollout, to empty a host. Its migrations have a deadline of 40 s.
+VM_CANNOT_MOVE = re.compile("VM .* cannot move: (?!no host that could take it has|the only room is in another pool)")
 
 
 @rule(91)
@@ -32,7 +36,7 @@ def updates_of(r: Record, rollout: str) -> list[Item]:
     return [c for c in r.changes["UpdateRollout"] if c["request"]["name"] == rollout]
 
 
-@rule(92, 153, 157)
+@rule(92)
 def a_rollout_keeps_its_limits(r: Record) -> Cases:
     """A lower limit takes nothing back, so the next rule judges a window that has been narrowed."""
     for name, views in r.views["rollouts"].items():
@@ -81,7 +85,7 @@ def no_host_is_begun_under_an_old_limit(r: Record) -> Cases:
                 yield len(after) <= most or after <= before, f"{name} began {after - before} by {b['t1']:.2f}"
 
 
-@rule(93, 158)
+@rule(93)
 def a_finished_rollout_has_maintained_every_host(r: Record) -> Cases:
     removed = {c["request"]["name"] for c in r.changes["RemoveHost"]}
     for start in r.changes["StartRollout"]:
@@ -112,7 +116,7 @@ def a_vms_own_budget_holds(r: Record) -> Cases:
                 ] <= own, f"{m['name']} ({view['state']}) had {field} {settings[field]}, and {m['vm']} asks for {own}"
 
 
-@rule(95, 150)
+@rule(95)
 def groups_stay_apart(r: Record) -> Cases:
     for call in r.ok["ListVms"]:
         vms = [
@@ -125,7 +129,7 @@ def groups_stay_apart(r: Record) -> Cases:
                 yield len(places) == 2, f"{a['name']} and {b['name']} shared {places} at {call['t0']:.0f}"
 
 
-@rule(34, 139)
+@rule(34)
 def vms_stay_in_their_pool(r: Record) -> Cases:
     writes = grouped(
         [(what[1], {**c, "value": v}) for what, c, v in settings_written(r) if what[3] == "pool"], lambda w: w[0]
@@ -162,7 +166,7 @@ def notice_and_windows_are_kept(r: Record) -> Cases:
                 yield any(window["minutes"] == 60 for window in windows), f"{m['name']} began outside its window"
 
 
-@rule(156, 41)
+@rule(41)
 def only_a_report_returns_a_taken_host(r: Record) -> Cases:
     """A host that leaves a selection by labels is not returned either, once a worker has had it."""
     for take in [c for c in r.changes["TakeRolloutHost"] if c["reply"].get("host")]:
@@ -178,7 +182,7 @@ def only_a_report_returns_a_taken_host(r: Record) -> Cases:
             yield f"rollout:{rollout}" in owners, f"{host} lacked its cordon at {view['t0']:.0f}, after {said(take)}"
 
 
-@rule(91, 162)
+@rule(91)
 def only_the_present_lease_counts(r: Record) -> Cases:
     takes = [c for c in r.changes["TakeRolloutHost"] if c["reply"].get("host")]
     granted = {take["reply"]["lease"]: take for take in takes}
@@ -194,7 +198,7 @@ def only_the_present_lease_counts(r: Record) -> Cases:
             yield not any(e["t0"] < call["t0"] and call["t1"] < e["t1"] for e in held), f"{said(call)} passed a lease"
 
 
-@rule(151)
+@rule()
 def a_migrations_priority_is_its_vms_plus_its_own(r: Record) -> Cases:
     for change in [c for c in r.changes["StartMigration"] if c["sure"] and not c["request"]["overrides"]["emergency"]]:
         own = r.policy(change["decided"]["id"], "priority", change["t0"], change["t1"])
@@ -203,7 +207,7 @@ def a_migrations_priority_is_its_vms_plus_its_own(r: Record) -> Cases:
         yield shown in due or under_emergency, f"{said(change)} got priority {shown}, and not one of {due}"
 
 
-@rule(152)
+@rule()
 def a_planned_move_names_what_is_unfinished(r: Record) -> Cases:
     """With 3 s of grace."""
     over = {
@@ -216,7 +220,37 @@ def a_planned_move_names_what_is_unfinished(r: Record) -> Cases:
         yield view["t0"] < over.get(cause, -EVER) + 3, f"{view['name']} was to be moved by {cause} at {view['t0']:.0f}"
 
 
+def hosts_that_cannot_be_emptied(r: Record, rollout: str, when: float) -> set[str]:
+    """Operators keep resuming those, so each is taken as it was last blocked, within one try of `when`.
+    Neither a host that is not up nor a lack of room counts: both are over once faults have healed."""
+    views = [v for v in r.views["rollouts"].get(rollout, []) if when - ONE_TRY < v["t0"] < when]
+    shown = [{**h, "t0": v["t0"]} for v in views for h in v.get("hosts", []) if h["state"] != "EMPTYING"]
+    leases = [lease for lease in r.of["lease"] if lease["rollout"] == rollout]
+    return {
+        host
+        for host, (*_, last) in grouped(shown, "name").items()
+        if last["state"] == "BLOCKED" and VM_CANNOT_MOVE.match(last.get("reason", ""))
+        if not any(lease["host"] == host and lease["t0"] > last["t0"] for lease in leases)
+    }
+
+
+def hosts_left(counts: Item) -> int:
+    return int(sum(counts.values()) - counts.get("done", 0))
+
+
+def only_stuck_hosts_are_left(r: Record, rollout: str, counts: Item, when: float) -> bool:
+    stuck = hosts_that_cannot_be_emptied(r, rollout, when)
+    views = [v for v in r.ok["GetRollout"] if v["request"]["name"] == rollout and v["t0"] < when]
+    begun = {host["name"] for view in views[-1:] for host in view["reply"].get("hosts", [])}
+    return hosts_left(counts) == len(stuck) and begun <= stuck
+
+
 @rule(93, 37)
 def a_rollout_ends_once_faults_heal(r: Record) -> Cases:
+    """Or each host that is left says which VM it could not move. Other rules judge those failures."""
     for e in r.of["rollout_ended"]:
-        yield not e["left"], f"at {e['t0']:.1f}: {e['left']}"
+        says_why = [
+            hosts_left(each["counts"]) and only_stuck_hosts_are_left(r, each["name"], each["counts"], e["t0"])
+            for each in e["left"]
+        ]
+        yield all(says_why), f"at {e['t0']:.1f}: {e['left']}"
