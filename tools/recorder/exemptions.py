@@ -171,7 +171,7 @@ def a_guest_that_moves_during_cluster_create_is_forgotten(events: list[Item], tr
 def a_busy_watch_skips_an_ending(events: list[Item], true: bool) -> None:
     """A client that is behind has read only what came before that ending."""
     s, number = Story(events), -1
-    names = [s.migration(f"m-story-{i}", 3 * i, 3 * i + 2)["name"] for i in range(3)]
+    names = [s.migration(f"m-story-{i}", 3 * i, 3 * i + 2, source="a", destination="b")["name"] for i in range(3)]
     s.note("watched", 14.9, number=number, name=names[0], state="COMPLETED", attempts=1)
     if not true:
         s.note("watched", 14.95, number=number, name=names[2], state="COMPLETED", attempts=1)

@@ -42,14 +42,15 @@ def rounds(r: Record) -> list[tuple[Item, Item]]:
 
 
 def may_have_been_down(r: Record, vm: str, loss: float, until: float) -> bool:
-    """For a cause that is not Baton's: it had no process when the store was lost, was killed, or was to stop.
-    A stop may take a few seconds to end the process."""
+    """For a cause that is not Baton's: it had no process when the store was lost, was killed, or was to stop."""
     copies = [c for c in r.named[vm] if loss < c["end0"] and c["t1"] < until]
+    born = min([c["t1"] for c in copies], default=EVER)
     orders = [c for c in accepted(r, "StopVm", "StartVm") if c["request"]["name"] == vm]
     return (
-        not any(c["t1"] < loss for c in copies)
+        born > loss
         or any(c["killed"] and c["killed"] < until for c in copies)
-        or any(c["method"] == "StopVm" for c in r.possible(orders, loss - 5, loss))
+        # A start that follows a stop at once does not save the process that the stop is ending.
+        or any(c["method"] == "StopVm" for c in r.possible(orders, max(born, loss - 5), loss))
     )
 
 

@@ -132,10 +132,13 @@ def storage_faults_stop_no_guest(r: Record) -> Cases:
         ]
         if not ran or t1 > r.restored:
             continue
-        hosts, ends = {c["host"] for c in copies}, r.changes["DeleteVm"] + r.changes["RestartVm"]
+        copies = [c for c in copies if c["t0"] >= ran[0]["t0"]]
+        hosts = {c["host"] for c in copies}
+        ends = r.changes["DeleteVm"] + [c for c in r.changes["RestartVm"] if c["decided"]["t1"] > ran[0]["t0"]]
         faults = [f for f in r.faults(t0 - 10, t1) if f["kind"] == "cut" or hosts & set(f["nodes"])]
-        ended = any(c["decided"]["id"] == ran[0]["id"] and meets(c, t0 - 10, t1) for c in ends)
+        ended = any(c["decided"]["id"] == ran[0]["id"] and c["t0"] < t1 for c in ends)
         moves = [m for m in r.migrations if m["vm"] == vm and m["created"] < t1 and t0 < m["ended"]]
+        moves = [m for m in moves if m["source"] in hosts]  # One that brought it here may be reported late.
         if ended or any("method" in m for m in moves) or any(f["kind"] != "storage" for f in faults):
             continue
         what = f"while the storage was {fault['how']} from {t0:.2f}"
