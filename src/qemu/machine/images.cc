@@ -7,6 +7,7 @@
 #include "base/descriptor.h"
 #include "base/system_error.h"
 #include "qemu/disk/formats.h"
+#include "qemu/hardware/firmware.h"
 
 namespace baton::qemu {
 namespace {
@@ -119,6 +120,9 @@ std::shared_ptr<Bases> Images::check(const Bases::Files& files, bool incoming) c
     if (const std::string conflict = incoming ? "" : users_.conflict_over(image); !conflict.empty()) {
       throw std::runtime_error(conflict);
     }
+    // The variables follow the firmware. A guest that runs with the wrong ones may still move.
+    if (image.use == ImageUse::kFirmware && !incoming)
+      require_fitting_firmware(settings_.uefi(), image.open_to_read().get(), rest[1].first_size);
     const bool is_data = image.use == ImageUse::kReadOnlyDisk && &image != &files->front();
     if (image.is_disk()) check_format(image, base_of(rest), canonical_folder, users_, incoming, is_data);
   }

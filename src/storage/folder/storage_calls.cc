@@ -54,7 +54,10 @@ std::string check_folder(const Folder& folder, const Request& request) {
   // A draft's name is on no other storage.
   if (request.kind == DiskCall::kStoragePublish || request.kind == DiskCall::kStorageDiscard) return "";
   if (request.kind == DiskCall::kStorageRead && request.path == kClusterIdFile) return "";
-  const bool is_exempt = request.path == kStorageIdFile || request.kind == DiskCall::kStorageExamineMount;
+  // Whether a folder has been used decides which id it is given.
+  const bool is_for_a_folder = request.kind == DiskCall::kStorageLookFor && !request.path.has_filename();
+  const bool is_exempt =
+      request.path == kStorageIdFile || is_for_a_folder || request.kind == DiskCall::kStorageExamineMount;
   if (request.storage_id.empty() || is_exempt) {
     folder.require(request.cluster);
     return "";
@@ -68,7 +71,7 @@ std::string check_folder(const Folder& folder, const Request& request) {
       request.kind == DiskCall::kStorageReadNewest || request.kind == DiskCall::kStorageReadNewestClaim;
   const bool takes_a_vm_on = (searches || request.kind == DiskCall::kStorageWriteDraft) && request.number == 0;
   const bool may_sign = takes_a_vm_on || request.kind == DiskCall::kStorageCreateClaim;
-  if (may_sign && !request.expected_file.empty() && folder.size_of(request.expected_file) == 0)
+  if (may_sign && !request.expected_file.empty() && !fs::exists(request.root / request.expected_file))
     return "--storage-dir has been replaced by a folder that lacks " + request.expected_file;
   return request.sound && takes_a_vm_on ? folder.mount_refusal() : "";
 }
