@@ -11,6 +11,12 @@ constexpr Duration kLongestRetry = 10min;
 // A host that has just lost its power counts as up for a while. That must not cost it the device that shows it.
 constexpr Duration kTimeToMissAHost = 2min;
 
+// A tool may say how many milliseconds it has waited, which is no news.
+std::string without_figures(std::string problem) {
+  std::erase_if(problem, [](char letter) { return letter >= '0' && letter <= '9'; });
+  return problem;
+}
+
 }  // namespace
 
 DeviceChecker::DeviceChecker(Context& context, const Membership& membership, const PowerTable& table,
@@ -57,7 +63,13 @@ void DeviceChecker::check(const Host& host) {
 
 void DeviceChecker::on_results(const Host& host, Revisions began, const std::vector<MethodResult>& results) {
   Failure& failure = failures_[&host];
-  if (failure.revisions != began) failure = {began, context_.now()};
+  // A method that begins to read off gets the whole time, however long another has failed. So `devices` is 0 until
+  // then. No write of the devices' record starts the time again, since a failing method may cause any number of those.
+  const bool one_reads_off = std::ranges::any_of(
+      results, [&](const MethodResult& result) { return result.off > 0 && table_.is_checked(result.method, host); });
+  if (failure.revisions.host != began.host || (one_reads_off && failure.revisions.devices == 0))
+    failure.since = context_.now();
+  failure.revisions = {began.host, one_reads_off ? began.devices : 0};
   const Duration failing_for = context_.now() - failure.since;
 
   cluster::PowerRecord record = table_.of(host).record;
@@ -77,7 +89,7 @@ void DeviceChecker::on_results(const Host& host, Revisions began, const std::vec
                                             : result->error;
     // One that only fails to answer is still the right one.
     const bool checked = passed || (was_checked && was_read && !reads_off && !result->names_other_machine);
-    changed |= checked != method.checked() || problem != method.problem();
+    changed |= checked != method.checked() || without_figures(problem) != without_figures(method.problem());
     method.set_checked(checked);
     method.set_problem(problem);
   }

@@ -162,8 +162,8 @@ std::optional<PowerHold> Fencer::advance(Suspect& suspect) {
   // Only the operator's word says that it is this host's, so a beat gets the time to show that it is not.
   const bool may_be_contradicted = off && is_trusted(off->method) && opinion.watched_for <= time_to_tell;
   const Duration rest = std::max(kReadEvery, kRestForEachSuspect * std::ssize(suspects_));
-  if (!suspect.busy && off && is_due && !may_be_contradicted && !doubt_cut(suspect)) {
-    if (ensure_fresh(suspect, *off)) fence(suspect);
+  if (!suspect.busy && off && is_due && !may_be_contradicted) {
+    if (ensure_fresh(suspect, *off) && !doubt_cut(suspect)) fence(suspect);
   } else if (!suspect.busy && suspect.confirmed_cut_is_pending() && is_cut_pending(host, context_)) {
     record_cut_as_done(suspect);
   } else if (!suspect.busy && suspect.read_at < now - rest) {
@@ -190,7 +190,10 @@ bool Fencer::doubt_cut(Suspect& suspect) {
   const Host& host = suspect.host;
   const auto proves_it = [](const MethodResult& result) { return result.all_off() && !is_trusted(result.method); };
   if (!has_been_cut(host) || std::ranges::any_of(suspect.reading, proves_it)) return false;
-  if (context_.now() - suspect.off_since < time_to_miss_a_host(context_.fleet)) return true;
+  if (const Duration left = time_to_miss_a_host(context_.fleet) - (context_.now() - suspect.off_since); left > 0s) {
+    schedule_.visit_within(host, std::min(left, kReviewEvery));
+    return true;
+  }
   const Host* lost = host_lost_with_cut_of(host, helpers_.table, context_.fleet);
   if (!lost) return false;
   const std::string off = describe(suspect.off_by()->method);
@@ -264,7 +267,11 @@ std::optional<PowerHold> Fencer::cut_unless_braked(Suspect& suspect, const Secon
     return PowerHold{v1::HostPower::NO_SECOND_OPINION,
                      "no other host can read its beat on the shared storage, so its guests may be running"};
   }
-  if (auto hold = helpers_.brakes.on_storage_for_vms_of(suspect.host)) return hold;
+  if (auto hold = helpers_.brakes.on_storage_for_vms_of(suspect.host)) {
+    suspect.ready_since.reset();
+    // One with no reason only awaits an answer, which must not withdraw the hold that is on record.
+    return hold->why.empty() ? std::nullopt : hold;
+  }
   if (!opinion.has_been_dialled) return std::nullopt;
   if (context_.now() < suspect.next_cut) {
     return PowerHold{v1::HostPower::POWER_UNKNOWN,
@@ -386,6 +393,7 @@ void Fencer::cut(Suspect& suspect, const v1::PowerMethod& method, Time deadline,
     if (!suspect) return;
     if (results.front().all_off()) {
       suspect->confirmed_cut = pending;
+      suspect->off_since = context_.now();
     } else {
       context_.observer.on_note("power_cut_failed", suspect->host.name, results.front().error);
     }

@@ -74,6 +74,15 @@ TEST(Fencing, TheNextDeviceIsTriedAndTheHostIsKeptOutWhileTheFirstMayStillAct) {
   EXPECT_TRUE(site.world.run_until([&] { return !site.record(0).fenced(); }, 20s));
 }
 
+TEST(Fencing, TheHoldOnAHostThatNoCutTurnsOffIsNeverWithdrawn) {
+  Site site(fleet_of(4));
+  site.grid[site.world.hosts[0]] = {.bmc = Mood::kDeaf, .outlet = Mood::kDeaf};
+  site.strike("pause");
+  site.world.run_for(2 * Site::kWait);
+  for (int seconds = 0; seconds < 90; ++seconds, site.world.run_for(1s))
+    ASSERT_EQ(site.hold_on(0), v1::HostPower::POWER_UNKNOWN) << seconds;
+}
+
 TEST(Brakes, AHostWhoseGuestsRunIsLeftOn) {
   for (const char* fault : {"kill", "pause_agent", "cut_off"}) {
     Site site(fleet_of(4));

@@ -94,6 +94,26 @@ TEST(Evidence, AHostThatAnswersItsPeersIsNotCutAsAPartitionEnds) {
   }
 }
 
+TEST(Evidence, AnOutletThatReadsOffUnderARunningHostFailsItsCheckWhateverItsBmcSays) {
+  Site site(fleet_of(4));
+  site.grid[site.world.hosts[0]] = {.bmc = Mood::kSilent, .miswired = true, .errors_vary = true};
+  site.grid.give_devices();
+  site.world.run_for(4min);
+  site.strike("pause");
+  expect_held(site, 0, v1::HostPower::POWER_UNKNOWN);
+}
+
+TEST(Evidence, AHostThatLosesPowerKeepsItsOutletThoughItsBmcHasLongFailed) {
+  Site site(fleet_of(4));
+  Host& host = site.world.hosts[0];
+  site.grid[host] = {.bmc = Mood::kSilent, .time_out = 100ms};
+  site.grid.give_devices();
+  site.world.run_for(4min);
+  site.grid.turn_off(host);
+  site.grid.give_devices();
+  EXPECT_TRUE(site.moves_within(0, 2 * Site::kWait));
+}
+
 TEST(Evidence, AnOutletIsUsedAgainOnceTheNextRunHasHadItChecked) {
   Site site(fleet_of(4));
   site.grid[site.world.hosts[0]].bmc = Mood::kSilent;

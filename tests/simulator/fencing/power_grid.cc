@@ -71,7 +71,8 @@ void PowerGrid::on_call(const Devices::Call& call, const std::function<void(Devi
   const bool is_outlet = call.device.options().contains("plug");
   const Mood mood = is_outlet ? machine.outlet : machine.bmc;
   const auto answer = [&](Duration delay, Devices::State state) {
-    world_.after(delay, [=] { done({state, "it timed out"}); });
+    const uint64_t turn = machine.errors_vary ? to_ms(world_.now().time_since_epoch()) : 0;
+    world_.after(delay, [=] { done({state, "it timed out" + std::string(turn % 97, '!')}); });
   };
   if (world_.now() > call.deadline) return answer(0s, Devices::State::kUnknown);
   if (mood == Mood::kSilent) {

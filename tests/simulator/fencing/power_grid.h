@@ -25,6 +25,8 @@ class PowerGrid {
     Host* outlet_feeds = nullptr;
     // How long a call of a silent device takes.
     Duration time_out = 3s;
+    // Its error then differs each time, as curl's does.
+    bool errors_vary = false;
     // Its agent was told to stop.
     bool gives_notice = false;
     // Since when its guests have run without a break, if they did at the last look.
