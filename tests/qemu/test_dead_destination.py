@@ -10,7 +10,8 @@ def test_the_guest_resumes_on_its_source_and_the_destination_drops_its_copy_as_i
     guest = Guest(cluster, "db")
     guest.stat()
     processes = guest.qemu_pids()
-    with held(cluster, "db", "host-1", "host-1", "handover") as migration:
+    # A test point lets its agent go on after 5 s.
+    with held(cluster, "db", "host-1", "host-1", "handover") as migration, cluster.paused("host-1"):
         cluster.await_state("vm", "db", "IN_DOUBT")
         assert cluster.await_state("vm", "db", "RUNNING", "MIGRATING")["host"] == "host-0"
         guest.stat()

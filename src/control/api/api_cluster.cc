@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "control/api/mac_addresses.h"
 #include "control/api/policies.h"
 #include "control/migrations/recovery.h"
 #include "control/parts.h"
@@ -80,6 +81,9 @@ absl::Status check_adoptable(const Parts& parts, const std::string& host, const 
   const cluster::ClaimObstacle* obstacle = parts.reports.claim_obstacle(*vm);
   if (obstacle && obstacle->claimed_by().host() == host && !vm->record.has_attempt()) return absl::OkStatus();
   if (vm->owner->name != host && copy.given_up()) {
+    if (vm->owner->up() && !is_superseded(host, copy, context))
+      return refused("host {} seems to be {} renamed; repeat this once the old name is unreachable", host,
+                     vm->owner->name);
     return refused("that copy gave the VM up, which is now on host {}; `baton vm end` it", vm->owner->name);
   }
   const bool owner_waits = !vm->record.has_attempt() && !wait_to_start_adopted(vm->record, context).empty();
@@ -181,6 +185,9 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
     absl::Status status = check_all_reported(/*for_a_name=*/false, parts.context);
     if (!status.ok()) return status;
   }
+  // Since the backup, its address may have been given to another VM.
+  if (const std::string clash = current ? "" : clash_of_addresses(record, parts.context.fleet); !clash.empty())
+    return refused("{0} cannot be recovered, since {1}; give that VM another, or delete {0}", vm.name, clash);
   if (!earlier_journal) {
     if (new_name_of_owner(parts, vm)) return absl::OkStatus();
     return current && !parts.context.holds_start(vm) ? refused("{} is not waiting to be recovered", vm.name)

@@ -7,6 +7,8 @@
 
 namespace baton::control {
 
+// Names another VM, recorded or not, that has one of this one's addresses. Empty if there is none.
+std::string clash_of_addresses(const cluster::VmRecord& vm, const Fleet& fleet);
 // Refuses a new VM one of whose addresses is taken. Otherwise, the transaction fails if one is taken before it.
 absl::Status reserve_mac_addresses(store::Transaction& transaction, const cluster::VmRecord& vm, const Fleet& fleet);
 

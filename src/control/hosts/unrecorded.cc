@@ -236,7 +236,10 @@ bool is_superseded(const std::string& host, const cluster::Copy& copy, const Con
   // Its host may have been renamed.
   const bool is_recorded =
       migration::describes(vm->record, vm->owner->name, copy) && copy.epoch() == vm->record.epoch();
-  return vm->owner->name != host && (vm->owner->up() || !is_recorded);
+  // The former name counts as up for some seconds longer.
+  const bool has_other_owner =
+      vm->owner->up() && context.fleet.hosts().at(host).record.former().host() != vm->owner->name;
+  return vm->owner->name != host && (has_other_owner || !is_recorded);
 }
 
 std::string advice_on(const std::string& host, const cluster::Copy& copy, const Context& context) {
