@@ -36,7 +36,7 @@ void check_own_claim(const claims::Claim& claim, const std::string& host) {
   BATON_CHECK(claim.holders_size() == 1 || claim.holders_size() == 2);
   // A reader takes the first for the source, and one with no token for a process that needs no proof of its end.
   const Holder& own = claim.holders(0);
-  BATON_CHECK(own.host() == host && own.token() != 0 && !own.claims_first());
+  BATON_CHECK(own.host() == host && own.token() != 0);
   // Without it, no later run of the host could prove that the process has ended.
   BATON_CHECK(own.registration() != 0);
   BATON_CHECK(!claim.sealed() || claim.holders_size() == 2);

@@ -126,7 +126,8 @@ size_t largest_size(const Descriptor& type) {
   for (int i = 0; i < type.field_count(); ++i) {
     const FieldDescriptor& field = *type.field(i);
     const Bound bound = bound_of(field);
-    const size_t content = is_message(field) ? largest_size(*field.message_type()) : is_text(field) ? bound.bytes : 0;
+    const bool is_bounded_whole = is_text(field) || (is_message(field) && !field.is_repeated() && bound.bytes != 0);
+    const size_t content = is_bounded_whole ? bound.bytes : is_message(field) ? largest_size(*field.message_type()) : 0;
     total += (kTagAndVarint + content) * (field.is_repeated() ? bound.elements : 1);
   }
   return total;
@@ -138,6 +139,16 @@ TEST(Bounds, WhatIsStoredOrKeptForEachMigrationIsSmall) {
   EXPECT_LT(largest_size(*cluster::ChangeRequest::descriptor()), 512U << 10);
   EXPECT_LT(largest_size(*cluster::AppendRequest::descriptor()), 512U << 10);
   EXPECT_LT(largest_size(*v1::Progress::descriptor()), 64U << 10);
+}
+
+TEST(Bounds, AHostsSpecIsRefusedIfItIsTooLargeAsAWhole) {
+  cluster::Change change;
+  const size_t most = bound_of(*cluster::Change::descriptor()->FindFieldByName("spec")).bytes;
+  while (change.spec().ByteSizeLong() <= most) {
+    ASSERT_TRUE(enforce_bounds(change).ok());
+    change.mutable_spec()->mutable_qemu()->add_cpu_flags(std::string(1000, 'x'));
+  }
+  EXPECT_FALSE(enforce_bounds(change).ok());
 }
 
 TEST(Bounds, ATruncatedExplanationIsStillUtf8) {

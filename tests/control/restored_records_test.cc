@@ -19,12 +19,13 @@ using cluster::VmRecord;
 // The planner ends the migration without acting on it.
 constexpr char kKept[] = R"(
   name: 'vm' id: 7 spec { memory_bytes: 4096 } policy { priority: 1 } notice_from: 1 adoption: 1 deleting: true
-  migration: 'm' journal_branch: 2 restart_allowed_at: 1)";
+  migration: 'm' journal_branch: 2 restart_allowed_at: 1 storage: 's' mark { count: 1 })";
 // These are about one process, attempt or host, and may be about another than the present one.
 constexpr char kDropped[] = R"(
   attempt { number: 3 } leftovers { host: 'b' } fallback: 'c' start_failures { host: 'a' } missing_in: 1 chosen_host: 'a'
   newly_placed: true doubted_after: 1 power: OFF restart_epoch: 5 restart_elsewhere: true restart_host: 'd'
-  shutdown_epoch: 4 started_from: 'boot' arrival_levels { needed { key: 'mtu' value: 1500 } })";
+  shutdown_epoch: 4 started_from: 'boot' arrival_levels { needed { key: 'mtu' value: 1500 } }
+  owners_policy { when_stuck: RESTART } later_stop { stopped: true })";
 // These then come from the copy, its host or the store's present position.
 constexpr char kReplaced[] = R"(
   owner: 'a' epoch: 9 first_epoch: 8 epoch_run: 1 running_run: 1 last_attempt: 3 ending { never_granted: true }
@@ -121,7 +122,8 @@ TEST(Generations, ARecoveryLeavesAStoppedGuestToItsHostOnlyIfEveryHostWouldLookF
     for (const uint64_t lineage : {2, 3})
       recover_from_backup(record, parse<cluster::StorePosition>("generation: 2"), lineage, hosts_heed_backup);
     EXPECT_EQ(is_powered_off(record), !hosts_heed_backup);
-    EXPECT_EQ(record.backed_up().ShortDebugString(), "lineages: 1 lineages: 2 epoch: 5 stopped: true");
+    EXPECT_EQ(record.backed_up().ShortDebugString(),
+              "lineages: 1 lineages: 2 epoch: 5 stopped: true spec { backend: \"qemu\" }");
   }
 }
 

@@ -47,6 +47,8 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         // A VM's record keeps the latest.
         {"baton.cluster.Change.reason", {.bytes = 400, .truncate = true}},
         {"baton.cluster.Change.started_from", {.bytes = 32, .truncate = true}},
+        // About twice the largest that is valid.
+        {"baton.cluster.Change.spec", {.bytes = 192 << 10}},
         // The largest snapshot of a VM with 256 devices. host_writes.cc allows a smaller VM less.
         {"baton.journal.Entry.content", {.bytes = 272 << 10}},
         // A controller's certificate, which an operator may have had issued with a long key.
@@ -104,6 +106,13 @@ absl::Status enforce_on_text(Message& message, const FieldDescriptor& field) {
   return absl::OkStatus();
 }
 
+absl::Status enforce_on_message(Message& inner, const FieldDescriptor& field) {
+  if (absl::Status status = enforce_bounds(inner); !status.ok()) return status;
+  const size_t most = bound_of(field).bytes;
+  const size_t size = most == 0 ? 0 : inner.ByteSizeLong();
+  return size <= most ? absl::OkStatus() : over_bound(field, size, most, "bytes");
+}
+
 absl::Status enforce_on_list(Message& message, const FieldDescriptor& field) {
   const auto& reflection = *message.GetReflection();
   const Bound bound = bound_of(field);
@@ -131,7 +140,8 @@ Bound bound_of(const FieldDescriptor& field) {
     return declared->second;
   }
   const bool of_enums = field.cpp_type() == FieldDescriptor::CPPTYPE_ENUM;
-  return {.bytes = kDefaultBytes, .elements = of_enums ? kEnumElements : kDefaultElements};
+  const bool of_messages = field.cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE;
+  return {.bytes = of_messages ? 0 : kDefaultBytes, .elements = of_enums ? kEnumElements : kDefaultElements};
 }
 
 absl::Status enforce_bounds(Message& message) {
@@ -146,7 +156,7 @@ absl::Status enforce_bounds(Message& message) {
     } else if (field.cpp_type() == FieldDescriptor::CPPTYPE_STRING) {
       status = enforce_on_text(message, field);
     } else if (field.cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE && reflection.HasField(message, &field)) {
-      status = enforce_bounds(*reflection.MutableMessage(&message, &field));
+      status = enforce_on_message(*reflection.MutableMessage(&message, &field), field);
     }
   }
   return status;

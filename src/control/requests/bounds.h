@@ -10,7 +10,8 @@
 namespace baton::control {
 
 struct Bound {
-  // For a string or bytes field, or each element of a list of them.
+  // For a string or bytes field, or each element of a list of them. For a message, its whole size, or 0 for no
+  // bound but those of its fields.
   size_t bytes = 0;
   // For a list or a map.
   int elements = 0;
