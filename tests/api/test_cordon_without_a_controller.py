@@ -21,7 +21,8 @@ def lands_after_a_cordon(cluster, vm, frozen, other):
     eventually(lambda: ended() > before or is_loading(), "the device to be loading")
     with cluster.paused(frozen):
         cluster.run(*through, "host", "cordon", "host-1", "--reason", "repair")
-        was_in_time = ended() == before
+        # The source logs the end only once it has heard from a controller, which may be well after the VM has landed.
+        was_in_time = '"running"' not in (cluster.ask_guest("host-1", vm, "stat", within_s=1) or "")
         give_up = time.monotonic() + 10
         eventually(lambda: ended() > before or time.monotonic() > give_up, "the attempt to end")
     has_landed = cluster.await_state("migration", name, "COMPLETED", "FAILED")["state"] == "COMPLETED"
