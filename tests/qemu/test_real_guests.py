@@ -113,7 +113,9 @@ def held_in_handover(cluster, vm, host):
     give_test_points(cluster, host)
     with held(cluster, vm, "host-1", host, "handover") as migration:
         os.kill(cluster.program(host)["pid"], signal.SIGSTOP)
-        cluster.run("migration", "cancel", migration, "--no-wait")
+        # It need only be stored. A stopped agent cannot confirm it.
+        with cluster.background("migration", "cancel", migration, "--no-wait"):
+            eventually(lambda: "CancelMigration" in cluster.run("audit").stdout, "the cancel to be stored")
         yield migration
 
 
