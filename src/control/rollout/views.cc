@@ -265,7 +265,7 @@ RolloutHost RolloutViews::host(const Rollout& rollout, const std::string& name) 
   view.set_awaits_retry(step.record.awaits_retry() && !rollout.is_over());
   // A report of failure need not give one.
   if (view.awaits_retry() && view.reason().empty())
-    view.set_reason(host.up() ? "it waits to be tried again" : why_not_safe_to_reboot(host, context, reports));
+    view.set_reason(host.up() ? "it waits for its turn" : why_not_safe_to_reboot(host, context, reports));
   if (is_slow_to_answer(step, context.clock) && host.in_service()) view.set_reason("its agent has yet to answer");
   if (view.state() != RolloutHost::EMPTYING && view.state() != RolloutHost::READY) return view;
   const Duration left = lease_left(step, context.clock);
