@@ -29,7 +29,7 @@ set_source_files_properties(shim/shim_link.cc PROPERTIES OBJECT_DEPENDS ${shim_f
 
 baton_library(baton_qemu_pages
   SOURCES pages/allocator.cc pages/arriving_pages.cc pages/frame_reader.cc pages/huge_pages.cc pages/leaving_pages.cc
-          pages/page_hashes.cc pages/splitter.cc pages/zero_reclaimer.cc
+          pages/missed_writes.cc pages/page_hashes.cc pages/splitter.cc pages/zero_reclaimer.cc
   USES baton_handover baton_vm_link xxhash)
 
 baton_library(baton_vfio_live

@@ -213,6 +213,8 @@ void Sender::start_streams() {
   } else {
     Descriptor far_end;
     std::tie(socket_, far_end) = hypervisor::socket_pair();
+    if (std::string_view(machine_.accelerator()) == kEmulation)
+      missed_writes_.emplace(machine_.memory(), memory_block_of(machine_.spec().qemu()));
     machine_.on_memory_in_stream();
     machine_.migrate("migrate", far_end);
   }
@@ -256,6 +258,7 @@ void Sender::close() {
   resume();
   // After `cont` has been asked for, since this waits for the threads that hash.
   pages_.reset();
+  missed_writes_.reset();
   pages_trouble_.clear();
   scan_began_.reset();
 }
@@ -348,6 +351,7 @@ void Sender::serve_read() {
     const std::span<std::byte> room = stream_->next(limit);
     length = receive(room);
     stream_->hash(room.first(length));
+    if (missed_writes_) follow_stream(room.first(length));
   }
   const Time now = Time::clock::now();
   const bool has_some = stream_->offset() > read_->began_at;
@@ -391,7 +395,15 @@ size_t Sender::receive(std::span<std::byte> into) {
 
 void Sender::receive_unasked() {
   static std::array<std::byte, kLargestRead> bytes;
-  saved_.add(std::span(bytes).first(receive(bytes)));
+  const std::span<const std::byte> received = std::span(bytes).first(receive(bytes));
+  missed_writes_ ? follow_stream(received) : saved_.add(received);
+}
+
+void Sender::follow_stream(std::span<const std::byte> bytes) try {
+  mode_ == Mode::kSaving ? missed_writes_->pass_on(bytes, saved_) : missed_writes_->follow(bytes);
+} catch (const std::runtime_error& error) {
+  missed_writes_.reset();
+  pages_trouble_ = std::string("QEMU's stream cannot be checked for writes that its emulator missed: ") + error.what();
 }
 
 void Sender::fill_window(uint64_t limit) {
@@ -453,7 +465,8 @@ std::optional<vm::Stopped> Sender::saved() {
 
 Duration Sender::time_to_load() const {
   const bool emulated = std::string_view(machine_.accelerator()) == kEmulation;
-  return qemu::time_to_load(machine_.spec().qemu(), emulated) + time_to_compare_ + machine_.bank().time_to_stop();
+  return qemu::time_to_load(machine_.spec().qemu(), emulated) + time_to_compare_ + machine_.bank().time_to_stop() +
+         (missed_writes_ ? missed_writes_->time_to_compare() : 0s);
 }
 
 vm::DeviceStatus& Sender::report() {

@@ -16,6 +16,7 @@
 #include "qemu/machine/machine.h"
 #include "qemu/name_check.h"
 #include "qemu/pages/leaving_pages.h"
+#include "qemu/pages/missed_writes.h"
 #include "qemu/pages/stream.h"
 #include "qemu/pause_cost.h"
 #include "qemu/unsent_state.h"
@@ -92,6 +93,7 @@ class Sender final : public handover::Sender {
   void count(std::function<void()> then = {});
   size_t receive(std::span<std::byte> into);
   void receive_unasked();
+  void follow_stream(std::span<const std::byte> bytes);
   void fill_window(uint64_t limit);
   void continue_switchover();
   std::string vfio_refusal() const;
@@ -128,6 +130,8 @@ class Sender final : public handover::Sender {
   // False once QEMU has written what the Splitter does not know.
   bool can_name_pages_ = true;
   std::optional<LeavingPages> pages_;
+  // In its place, if an emulated guest's memory is in the stream.
+  std::optional<MissedWrites> missed_writes_;
   std::string pages_trouble_;
   // When the scan that is under way began, and when the next is due.
   std::optional<Time> scan_began_;

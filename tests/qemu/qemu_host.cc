@@ -76,6 +76,10 @@ void QemuHost::have_guest_write_one_page() {
   world_.run_until([this] { return console().ends_with('1'); });
 }
 
+void QemuHost::withdraw_request() const {
+  std::fstream(memory_file()).seekp(static_cast<std::streamoff>((24_MiB).count())) << std::string(8, '\0');
+}
+
 std::filesystem::path QemuHost::memory_file() const {
   for (const auto& descriptor : std::filesystem::directory_iterator(in_proc("fd"))) {
     std::error_code closed;

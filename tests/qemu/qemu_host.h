@@ -23,6 +23,8 @@ class QemuHost : public sim::testing::TestHost {
   void write_behind_qemus_back(Bytes address) const;
   // Returns once the guest writes to one page, over and over, and to no other.
   void have_guest_write_one_page();
+  // That asks by a write which QEMU does not see. This undoes it.
+  void withdraw_request() const;
 
  private:
   std::filesystem::path memory_file() const;

@@ -257,7 +257,34 @@ TEST_F(RealGuest, AThrottledGuestsVcpuIsHeldAndLetGo) {
   EXPECT_TRUE(source.matches_reference(spec));
 }
 
-// Expected to fail: in QEMU's own stream nothing hashes a page again (journal/bugs/emulator-loses-track-of-a-page.md).
+// The emulator can lose track only of a page that the guest was writing during the copy.
+TEST_F(RealGuest, AWriteThatTheEmulatorMissedIsAddedToQemusOwnStream) {
+  spec.mutable_qemu()->set_compare_memory(true);
+  source.start(spec);
+  ASSERT_TRUE(source.matches_reference(spec));
+  Mover mover = retry(1);
+  const auto send_a_round = [&] {
+    source.send(1, "query {}");
+    while (source.await(Event::kDevices).devices().devices(0).read()) continue;
+    do {
+      mover.copy_devices();
+    } while (mover.status(0).dirty_bytes() > 0);
+  };
+  send_a_round();
+  ASSERT_TRUE(source.matches_reference(spec));
+  source.have_guest_write_one_page();
+  // As the guest's memory was sent, so that only the later write differs.
+  source.withdraw_request();
+  send_a_round();
+  send_a_round();
+  source.write_behind_qemus_back(8_MiB + 4_KiB);
+  mover.pause();
+  const vm::Stopped stopped = mover.stop_copy();
+  EXPECT_EQ(mover.finish(stopped).digest(), stopped.seal().digest());
+}
+
+// Expected to fail. It stands for a source of 0.3.0, which hashes no page again, as this one does not for a page that
+// it has sent only once (journal/bugs/emulator-loses-track-of-a-page.md).
 TEST_F(RealGuest, AWriteThatTheEmulatorMissedReachesAHostOfTheLastRelease) {
   spec.mutable_qemu()->set_compare_memory(true);
   source.start(spec);

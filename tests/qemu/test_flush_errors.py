@@ -1,8 +1,10 @@
 """Storage reports a lost write once, to whichever sync comes next. The guest must hear of it, and only of that."""
 
+import contextlib
 import errno
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from support import faulty_file
@@ -169,7 +171,7 @@ def test_a_passing_error_does_not_harm_a_guest_that_has_just_synced(guest, disk)
 
 
 class AnswersAWriteLate(FailsOneSync):
-    """A sync that it fails loses a write which it has taken, and has yet to answer."""
+    """It loses a write, and confirms it half a second after it has failed a sync. FUSE passes on one at a time."""
 
     loses_next_write = False
 
@@ -177,10 +179,15 @@ class AnswersAWriteLate(FailsOneSync):
         if operation != faulty_file.WRITE or not self.loses_next_write:
             return super()._carry_out(operation, arguments)
         self.loses_next_write = False
-        self.is_holding_write.set()
-        self.is_failing.wait(PATIENCE_S)
         time.sleep(0.5)
         return arguments[16:20] + bytes(4)
+
+
+def is_in_pwrite(process):
+    pwrites = {"18", "296", "328"}
+    # A thread may end as it is read.
+    with contextlib.suppress(OSError):
+        return any(call.read_text().split()[0] in pwrites for call in Path(f"/proc/{process}").glob("task/*/syscall"))
 
 
 def test_a_write_that_is_in_flight_as_a_flush_fails_is_not_confirmed_however_late_it_returns(tmp_path, start_cluster):
@@ -192,13 +199,16 @@ def test_a_write_that_is_in_flight_as_a_flush_fails_is_not_confirmed_however_lat
         guest.stat()
         turn_cache_off(guest)
         assert guest.succeeds(WRITE)
-        with copying(cluster, "db") as migration:
-            disk.loses_next_write = True
-            assert guest.succeeds(f"({WRITE} && touch /deceived) & true")
-            eventually(disk.is_holding_write.is_set, "the write")
-            disk.arm()
-        cluster.await_state("migration", migration, "FAILED", "COMPLETED")
-        assert disk.is_failing.is_set() and guest.succeeds("wait; [ ! -e /deceived ]")
+        [qemu] = guest.qemu_pids()
+        disk.may_answer.clear()
+        disk.arm()
+        cluster.run("migrate", "db", *PATIENT, "--no-wait")
+        eventually(disk.is_failing.is_set, "the flush ahead")
+        disk.loses_next_write = True
+        assert guest.succeeds(f"({WRITE} && touch /deceived) & true")
+        eventually(lambda: is_in_pwrite(qemu), "the write")
+        disk.may_answer.set()
+        assert guest.succeeds("wait; [ ! -e /deceived ]")
 
 
 def test_a_disk_whose_write_cache_is_off_excuses_no_other(guest, disk):
