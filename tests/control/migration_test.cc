@@ -1,6 +1,7 @@
 // The course of one migration: retries, cleanup, withdrawal and fencing.
 #include <fmt/format.h>
 
+#include "control/state/keys.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {
@@ -24,6 +25,10 @@ class MigrationTest : public Rig {
   void fence(const std::string& name) {
     Rig::fence(name);
     wait(100ms);
+  }
+  void cordon_armed_destination() {
+    const auto cordon = call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'");
+    ASSERT_TRUE(cordon.status().GetPayload(kPending)) << cordon.status();
   }
   // Fails each attempt as soon as it is open, until the migration is over.
   Migration fail_until_over(const std::string& name, v1::Reason reason) {
@@ -63,7 +68,7 @@ TEST_F(MigrationTest, ALowMeasuredRateDoesNotMakeAnAttemptToACordonedHostTheLast
   report_progress("vm", "total_bytes: 600000 tally { sent_bytes: 1 } left_bytes: 590000");
   arm("vm");
   wait(1s);
-  ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'").ok());
+  cordon_armed_destination();
   wait(100ms);
   EXPECT_TRUE(record("vm").attempt().unwanted_ending().retry());
 }
@@ -76,7 +81,7 @@ TEST_F(MigrationTest, AnAttemptToACordonedHostIsTheLastIfThereIsNoTimeForAnother
     report_progress("vm", std::string("total_bytes: 600000000 tally { sent_bytes: 1 } left_bytes: ") + left);
     arm("vm");
     wait(1s);
-    ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'").ok());
+    cordon_armed_destination();
     wait(100ms);
     const Attempt attempt = record("vm").attempt();
     EXPECT_TRUE(attempt.unwanted());
@@ -134,6 +139,35 @@ TEST_F(MigrationTest, ItIsCountedOnceThoughItsPlannerIsCutOffAsItCountsIt) {
   host("a").change("vm", Change::RELEASE, parse<cluster::Ending>("tally { sent_bytes: 42 }"));
   wait(30s);
   ASSERT_EQ(&planner(), &second);
+  EXPECT_EQ(counted, 1);
+}
+
+TEST_F(MigrationTest, AFailureIsCountedOnceThoughItsPlannerIsFrozenAsItEndsIt) {
+  Node& first = planner();
+  Node& second = start_controller();
+  int counted = 0;
+  first.on_counted = second.on_counted = [&](const Migration&) { ++counted; };
+  asked = &second;
+  const std::string name = migrate("vm");
+  bool is_frozen = false;
+  store.on_sent = [&](const store::Transaction& transaction) {
+    for (const store::Entry& put : transaction.puts) {
+      cluster::MigrationRecord record;
+      if (put.key != keys::kMigration + name || !record.ParseFromString(put.value) || !record.has_finished()) continue;
+      if (std::exchange(is_frozen, true)) continue;
+      first.store->set_cut_off(true);
+      first.pause();
+    }
+  };
+  fail("vm", v1::REASON_STALLED, /*retry=*/false);
+  wait(30s);
+  ASSERT_EQ(&planner(), &second);
+  ASSERT_EQ(counted, 1);
+  store.on_sent = nullptr;
+  first.store->set_cut_off(false);
+  wait(1s);
+  first.resume();
+  wait(30s);
   EXPECT_EQ(counted, 1);
 }
 
@@ -249,7 +283,7 @@ TEST_F(MigrationTest, NothingButAFenceClosesAnArmedAttempt) {
   arm("vm");
   host("a").go_silent();
   host("b").go_silent();
-  call(&Api::cancel_migration, named(name)).value();
+  ASSERT_TRUE(call(&Api::cancel_migration, named(name)).status().GetPayload(kPending));
   wait(60s);
   EXPECT_EQ(record("vm").attempt().state(), Attempt::ARMED);
   EXPECT_TRUE(migration(name).in_doubt());

@@ -115,8 +115,8 @@ absl::StatusOr<Calls::Write> plan_adopt(Parts& parts, const v1::UnrecordedVmRequ
   if (!vm && (*copy)->policy().ByteSizeLong() > 0 && validate((*copy)->policy()).ok()) {
     *record.mutable_policy() = (*copy)->policy();
     record.mutable_policy()->DiscardUnknownFields();
-    if (record.policy().notice_ms() != 0) record.set_notice_from(context.clock.now_ms());
   }
+  if (before.owner() != request.host()) context.renew_notice(record);
   if (!renamed) migration::choose_copy(record, context.store.position(), request.host());
   Calls::Write write{.names = {request.name()}, .vm_ids = {record.id()}, .about = {request.host()}};
   const Host& host = *context.fleet.host(request.host());
@@ -207,6 +207,7 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     const cluster::StorePosition& present = parts.context.store.position();
     if (!parts.context.is_current(record)) {
       const bool has_host = vm->owner->up() || parts.placement.choose(wish_to_recover(record, parts.context)).host;
+      parts.kept_stops.add_to(record);
       migration::recover_from_backup(record, present, parts.context.new_id(), has_host);
     }
     if (const Host* host = new_name_of_owner(parts, *vm)) rename_owner(record, *host);

@@ -12,6 +12,7 @@
 #include "control/requests/paging.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
+#include "hypervisor/backends.h"
 #include "migration/ownership/generations.h"
 #include "migration/ownership/record.h"
 
@@ -44,7 +45,8 @@ absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name, con
 
 absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmRequest& request) {
   const Fleet& fleet = parts.context.fleet;
-  const Wish wish{.need = Need::to_boot(request.spec()), .rivals = {request.name(), request.policy(), fleet}};
+  Wish wish{.need = Need::to_boot(request.spec()), .rivals = {request.name(), request.policy(), fleet}};
+  wish.need.requirements.storage = request.storage();
   if (!request.host().empty()) return usable_host(request.host(), wish, fleet, parts.placement);
   const Placement::Choice choice = parts.placement.choose(wish);
   if (choice.host) return choice.host;
@@ -97,6 +99,8 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   record.set_id(parts.context.new_id());
   migration::make_current(record, parts.context.store.position(), parts.context.new_id());
   record.set_owner(host.name);
+  if (hypervisor::is_real_guest(record.spec()) && !host.record.storage().unconfirmed())
+    record.set_storage(host.record.storage().id());
   record.set_newly_placed(!request.name_is_new());
   record.set_epoch(std::max(fleet.caught_up(), fleet.shown()));
   record.set_first_epoch(record.epoch());
@@ -236,6 +240,7 @@ void Api::create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1:
   absl::Status status = validate_name("VM", request.name());
   status.Update(validate(request.spec(), parts_.context.options));
   status.Update(validate(request.policy()));
+  if (!request.storage().empty()) status.Update(validate_name("storage", request.storage()));
   if (!status.ok()) return reply(status);
   // A group's hosts may have changed by the time of a repeat, so the one chosen is no part of what its key stands for.
   v1::CreateVmRequest asked = request;

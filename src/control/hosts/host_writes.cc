@@ -7,8 +7,10 @@
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
 #include "hypervisor/backends.h"
+#include "hypervisor/shutdown.h"
 #include "migration/ownership/record.h"
 #include "qemu/settings/levels.h"
+#include "storage/storage_mark.h"
 
 namespace baton::control {
 namespace {
@@ -20,8 +22,6 @@ constexpr int kEarlierRunsKept = 16;
 // So that runs' numbers go on rising after a restore.
 constexpr uint64_t kRunsForEachGeneration = 1'000'000'000'000;
 constexpr uint64_t kLargestStepBetweenRuns = 1'000'000'000;
-// systemd cuts the power of a machine whose shutdown has taken this long.
-constexpr Duration kLongestShutdown = 30min;
 
 // A host that keeps trying must not fill the log.
 constexpr Duration kNoteRefusalEvery = 1s;
@@ -48,14 +48,16 @@ bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, R
 }
 
 // Nothing tells a late answer to a drain's order from a guest that switches itself off, except how late it is.
+// The process that pressed the button knows that. The time of the report stands in for the word of any other.
 bool has_switched_itself_off(const cluster::VmRecord& record, const cluster::Change& change, const Context& context) {
   const bool is_off = change.kind() == cluster::Change::POWERED_OFF || change.guest_powered_off();
   const bool was_left_running = record.power() == cluster::VmRecord::ON && record.running_run() != 0;
-  if (!is_off || !was_left_running || !migration::is_asked_to_shut_down(record)) return false;
+  if (!is_off || change.obeyed_button() || !was_left_running || !migration::is_asked_to_shut_down(record)) return false;
   return std::ranges::none_of(context.fleet.migrations_of_vm(record.name()), [&](const std::string& name) {
     const cluster::MigrationRecord& order = context.fleet.migration(name)->record;
     return order.ends_epoch() != 0 &&
-           (!is_finished(order.migration()) || context.clock.since(order.finished().cluster_ms()) < kLongestShutdown);
+           (!is_finished(order.migration()) ||
+            context.clock.since(order.finished().cluster_ms()) < hypervisor::kLongestShutdown);
   });
 }
 
@@ -64,6 +66,18 @@ void note_levels_of_boot(cluster::VmRecord& record, const Host& host) {
   if (hypervisor::is_real_guest(record.spec()) &&
       std::ranges::count(host.spec().features(), qemu::kMakesLongQueues) > 0)
     (*record.mutable_arrival_levels()->mutable_needed())[qemu::kLoadsLongQueues] = 1;
+}
+
+// See storage/guest_mark.h. A guest of an earlier version is tied to its storage by its first mark.
+bool note_mark(cluster::VmRecord& record, const HostName& host, const cluster::Change& change) {
+  const cluster::GuestMark& mark = change.mark();
+  const bool is_owners = host.is(record.owner()) && change.epoch() == record.epoch();
+  if (!is_owners || !hypervisor::is_real_guest(record.spec()) || mark.count() <= record.mark().count()) return false;
+  if (mark.number() > storage::kHighestMark) return false;
+  *record.mutable_mark() = mark;
+  record.mutable_mark()->DiscardUnknownFields();
+  if (record.storage().empty() && is_valid_name(change.storage())) record.set_storage(change.storage());
+  return true;
 }
 
 bool ends_shutdown(const cluster::VmRecord& record, const cluster::Change& change) {
@@ -156,6 +170,7 @@ void HostWrites::register_run(const cluster::Hello& hello, const Host* former, s
     record.mutable_earlier_runs()->erase(record.earlier_runs().begin());
   record.set_run(next_run(record, context_));
   if (hello.heeds_backed_up()) record.set_heeds_backed_up_run(record.run());
+  if (!hello.reports_storage() && record.has_storage()) record.set_old_agent_run(record.run());
   record.set_run_timeline(present.timeline());
   if (record.fenced() || hello.seen().timeline() == 0) record.set_fresh_run(record.run());
   const bool holds_nothing = hello.has_processes() && hello.processes() == 0;
@@ -197,6 +212,8 @@ bool HostWrites::may_journal(const Author& author, const std::string& vm, const 
 
 void HostWrites::change(Author author, cluster::ChangeRequest request, Done done) {
   if (!may_journal(author, request.vm(), request.change().arrival())) return done(std::nullopt);
+  if (request.change().has_spec() && !validate(request.change().spec(), context_.options).ok())
+    request.mutable_change()->clear_spec();
   const Vm* vm = context_.fleet.vm(request.vm());
   if (vm && could_soon_hand_over(vm->record, request.change())) return done(std::nullopt);
   try_change({std::move(author), std::move(request), std::move(done)},
@@ -220,6 +237,7 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
     erase_vm(transaction, record, revision);
   } else if (current && !must_wait(wanted, record, revision, context_) && apply(after, author, wanted)) {
     if (wanted.kind() == cluster::Change::REFUSE) context_.doubt_refusal(record, after);
+    if (wanted.kind() == cluster::Change::RECOVER && after.owner() != record.owner()) context_.renew_notice(after);
     swap_in(transaction, record, revision, after);
     if (wanted.kind() == cluster::Change::CLAIM) Journal(record).on_claim(transaction, wanted.arrival());
   } else {
@@ -240,9 +258,11 @@ bool HostWrites::could_soon_hand_over(const cluster::VmRecord& record, const clu
 // A VM that has died on a cordoned host had better start elsewhere, than start there and have to move. Not so one that
 // has a migration, which would then be reported completed though the VM had only been recovered.
 bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const {
+  if (change.kind() == cluster::Change::MARKED) return note_mark(record, author.host, change);
+  if (change.kind() == cluster::Change::POWERED_OFF) note_mark(record, author.host, change);
   if (has_switched_itself_off(record, change, context_)) migration::withdraw_restart(record);
   if (ends_shutdown(record, change) && context_.fleet.vm(record.name()) && next_owner_(record) &&
-      migration::finish_shutdown(record, author.host, author.run, change))
+      migration::finish_shutdown(record, author.host, change))
     return true;
   const Vm* vm = change.kind() == cluster::Change::RECOVER ? context_.fleet.vm(record.name()) : nullptr;
   const bool is_sent_away = record.restart_elsewhere() && migration::is_to_restart(record);
@@ -251,8 +271,8 @@ bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cl
     const char* why =
         is_sent_away ? "an operator had it restarted elsewhere" : "its process ended while the host was cordoned";
     const bool leaves = next->name == migration::restart_destination(record)
-                            ? migration::restart_elsewhere(record, author.host, author.run, change)
-                            : migration::decline_restart(record, author.host, author.run, change, why);
+                            ? migration::restart_elsewhere(record, author.host, change)
+                            : migration::decline_restart(record, author.host, change, why);
     if (leaves) return true;
   }
   if (!migration::apply_change(record, author.host, author.run, change)) return false;
