@@ -24,11 +24,16 @@ So hashing all memory twice would gain nothing. `ByPages.TheEmulatorWatchesAPage
 **A gap that this reading found.** QEMU watches pages again only after a reading that finds something new, and Baton took any scan that named a page for such a one. But a scan also names discards, and pages that the scan before had found and not reached.
 All of the latter come before its first sync, so now only pages named after that count. `Pages.ThatAnEmulatorStoppedWatchingStaySuspect…` fails if every scan counts. It was never seen in a real move.
 
-**Left open.** A guest that moves to or from 0.3.0 goes in QEMU's own stream, and has the race as under plain QEMU. A source of 0.3.0 cannot be changed. Towards 0.3.0, two ways were looked at, and neither was built:
+**In QEMU's own stream**, which a move to or from 0.3.0 uses, the race was at first left as it is under plain QEMU. Towards 0.3.0 there were three ways:
 
-| Way | Why not |
+| Way | |
 | --- | --- |
-| Have the vCPUs flush their TLBs after each reading | QEMU reads a page for the stream straight after its log, with no point between at which Baton could hold it. A later flush does not bring back the writes before it |
-| Hash what was sent, and add the pages that have changed | It needs a parser and a writer of QEMU's stream, for emulated guests that go back to an old release |
+| Have the vCPUs flush their TLBs after each reading | QEMU reads a page for the stream straight after its log, with no point between at which Baton could hold it |
+| One thread for all vCPUs | It is there now for [another reason](emulated-vcpu-reaches-the-wrong-device.md), but the race is with the migration's thread |
+| Hash what was sent, and add the pages that have changed | Built, as `MissedWrites`. Only a page that was sent twice can have been in the race, so the pause hashes only those. It is predicted at 2 µs a page, which was not measured |
+
+`RealGuest.AWriteThatTheEmulatorMissedIsAdded…` tests that.
+
+**Left open.** A source of 0.3.0 cannot be changed, and its destination never sees its memory.
 
 `--compare-memory` catches the loss there, and the attempt is repeated. `RealGuest.AWriteThatTheEmulatorMissed…` is expected to fail; it makes the unseen write itself. KVM tracks writes in another way.

@@ -46,7 +46,7 @@ baton_library(baton_qemu
           disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/sync_relay.cc
           hardware/clock_setter.cc hardware/pci.cc machine/disk_devices.cc unsent_state.cc
           machine/command_line.cc machine/disks.cc machine/halt_watch.cc
-          machine/bases.cc machine/heard_errors.cc machine/image_digests.cc machine/image_users.cc
+          disk/bases.cc machine/heard_errors.cc disk/image_digests.cc machine/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
           console/console.cc console/serial_line.cc process/spare_threads.cc
           network/linux_bridge.cc network/open_vswitch.cc shim/shim_link.cc

@@ -1,6 +1,8 @@
 // Feeds QEMU its stream, and says what it then holds.
 #include "qemu/receiver.h"
 
+#include <thread>
+
 #include "hypervisor/handover/failure.h"
 #include "hypervisor/ipc/channel.h"
 #include "qemu/cache_mode.h"
@@ -9,11 +11,27 @@ namespace baton::qemu {
 namespace {
 
 constexpr Duration kLookAtPortsEvery = 20ms;
+constexpr Duration kLookForSizesEvery = 200us;
 
 IncomingSocket begin_incoming(Machine& machine) {
   auto [socket, far_end] = hypervisor::socket_pair();
   machine.migrate("migrate-incoming", far_end);
   return {std::move(socket), /*holds_end=*/machine.spec().qemu().compare_memory()};
+}
+
+// A mount may cache a file's size from before the source's last writes, and QEMU would take all beyond that for zeros.
+// The storage may hang, so a thread asks, while QEMU loads the devices.
+std::future<void> refresh_sizes(const std::shared_ptr<const std::vector<ImageFile>>& files) {
+  const auto can_grow = [](const ImageFile& image) { return image.is_written() && image.is_qcow2(); };
+  if (std::ranges::none_of(*files, can_grow)) return {};
+  std::packaged_task<void()> ask([files, can_grow] {
+    for (const ImageFile& image : *files) {
+      if (can_grow(image)) image.stamp();
+    }
+  });
+  std::future<void> done = ask.get_future();
+  std::thread(std::move(ask)).detach();
+  return done;
 }
 
 }  // namespace
@@ -33,12 +51,14 @@ void Receiver::watch(hypervisor::Poller& poller) const {
   socket_.watch(poller, has_more_for_qemu());
   if (pages_) pages_->watch(poller);
   if (!ports_forward_) poller.wake_by(Time::clock::now() + kLookAtPortsEvery);
+  if (sizes_.valid()) poller.wake_by(Time::clock::now() + kLookForSizesEvery);
   if (memory_digest_.under_way()) poller.wake_by(Time::clock::now());
 }
 
 std::optional<vm::Loading> Receiver::on_wake() {
   if (!ports_forward_) ports_forward_ = std::ranges::all_of(machine_.nics(), &Nic::forwards);
   socket_.on_wake();
+  if (sizes_.valid() && sizes_.wait_for(0s) == std::future_status::ready) sizes_.get();
   // After a failure QEMU exits, and says why.
   const bool has_more = has_more_for_qemu() || socket_.holds_some();
   if (!socket_.is_open() && has_more && machine_.migration() == "completed") {
@@ -101,6 +121,7 @@ void Receiver::finish(const peer::Finish& finish) {
   }
   machine_.require_levels(to_levels(handover.levels()));
   machine_.images().require_same(handover.images());
+  sizes_ = refresh_sizes(machine_.images().files());
   machine_.halts().on_arrival(handover.halt());
   machine_.console().restore(std::move(*handover.mutable_console()));
   step_ = handover.step();
@@ -138,7 +159,7 @@ std::optional<peer::Seal> Receiver::digest() {
     require_same_memory(memory_digest_, sources_memory_, stream_.digest(), pages_digests());
   }
   if (!std::exchange(has_restored_disks_, true)) restore_cache_modes(machine_.disks(), machine_.monitor());
-  if (!machine_.monitor().idle()) return std::nullopt;
+  if (!machine_.monitor().idle() || sizes_.valid()) return std::nullopt;
   if (!std::ranges::all_of(machine_.nics(), &Nic::forwards)) {
     throw std::runtime_error("a bridge has stopped forwarding the guest's frames; check this host's network");
   }

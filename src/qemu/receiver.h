@@ -2,6 +2,8 @@
 // that stream, or lands in its file; the stream's first byte says which.
 #pragma once
 
+#include <future>
+
 #include "hypervisor/handover/backend.h"
 #include "qemu/comparison/incoming_socket.h"
 #include "qemu/comparison/verdict.h"
@@ -56,6 +58,8 @@ class Receiver final : public handover::Receiver {
   bool has_restored_disks_ = false;
   MemoryDigest memory_digest_;
   vm::MemorySummary sources_memory_;
+  // From finish(), until this host has asked the storage for the sizes of the disks that can grow.
+  std::future<void> sizes_;
 };
 
 }  // namespace baton::qemu

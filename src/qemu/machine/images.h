@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "baton/v1/qemu.pb.h"
-#include "qemu/machine/bases.h"
+#include "qemu/disk/bases.h"
 #include "qemu/machine/image_users.h"
 
 namespace baton::qemu {

@@ -7,7 +7,7 @@
 
 #include <memory>
 
-#include "qemu/machine/image_digests.h"
+#include "qemu/disk/image_digests.h"
 #include "qemu/machine/image_users.h"
 
 namespace baton::qemu {

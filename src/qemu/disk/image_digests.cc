@@ -1,5 +1,5 @@
 // A digest is a sum over the pieces that are not all zeros, so it is the same whether or not a copy has kept the holes.
-#include "qemu/machine/image_digests.h"
+#include "qemu/disk/image_digests.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>

@@ -1,5 +1,5 @@
 // A record is JSON, and is replaced in one step.
-#include "qemu/machine/bases.h"
+#include "qemu/disk/bases.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
