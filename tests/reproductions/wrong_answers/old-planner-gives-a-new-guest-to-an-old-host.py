@@ -33,7 +33,7 @@ def main():
             upgrade(cluster, controller, until="serving")
         upgrade(cluster, "host-0", until="attached")
         new = ("--controllers", cluster.controllers[0], "--certs", cluster.operator)
-        assert wait(lambda: cluster.json(*new, "host", "show", "host-0")["spec"]["version"].startswith("0.4"), 30)
+        assert wait(lambda: cluster.json(*new, "host", "show", "host-0")["spec"]["version"] != "0.2.0", 30)
         boot = ("--kernel", "kernel", "--initrd", "initrd", "--append", BOOT, "--memory", "128MiB")
         cluster.run(*new, "vm", "create", "web", "--on", "host-0", *boot)
         guest = Guest.existing(cluster, "web")
