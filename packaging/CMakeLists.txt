@@ -2,7 +2,8 @@
 
 foreach(service host controller store)
   install(FILES baton-${service}.service DESTINATION ../lib/systemd/system COMPONENT package EXCLUDE_FROM_ALL)
-  install(FILES ${service}.toml DESTINATION ../etc/baton COMPONENT package EXCLUDE_FROM_ALL)
+  # postinst copies it to /etc/baton.
+  install(FILES ${service}.toml DESTINATION share/baton COMPONENT package EXCLUDE_FROM_ALL)
 endforeach()
 install(FILES sysusers.conf RENAME baton.conf DESTINATION lib/sysusers.d COMPONENT package EXCLUDE_FROM_ALL)
 install(FILES modules-load.conf RENAME baton.conf DESTINATION lib/modules-load.d COMPONENT package EXCLUDE_FROM_ALL)
@@ -50,6 +51,6 @@ set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "dbus, polkitd")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server (>= 3.4), qemu-system-x86 (>= 1:10), ovmf, fence-agents, ipmitool, curl")
 set(CPACK_DEBIAN_PACKAGE_BREAKS "etcd-server (<< 3.4), etcd-server (>= 3.6)")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles preinst postinst prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA preinst postinst prerm postrm)
 list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 include(CPack)

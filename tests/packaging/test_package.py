@@ -34,10 +34,11 @@ def root(tmp_path_factory):
     return folder / "root"
 
 
-def test_it_depends_on_its_libraries_and_marks_every_configuration_file(root):
+def test_it_depends_on_its_libraries_and_has_no_file_that_would_replace_the_operators_settings(root):
     assert re.search(r"^Depends:.*libgrpc\+\+", (root / "DEBIAN/control").read_text(), re.M)
-    shipped = {f"/{path.relative_to(root)}" for path in (root / "etc/baton").iterdir()}
-    assert set((root / "DEBIAN/conffiles").read_text().split()) == shipped
+    assert not (root / "etc").exists() and not (root / "DEBIAN/conffiles").exists()
+    assert {path.stem for path in root.glob("usr/share/baton/*.toml")} == set(SERVICES)
+    assert {"postinst", "postrm"} <= {path.name for path in (root / "DEBIAN").iterdir()}
 
 
 def test_it_carries_the_whole_manual_with_no_dead_link(root):
@@ -63,7 +64,7 @@ def test_systemd_finds_nothing_wrong_with_the_units(root, tmp_path):
 def test_restarting_the_agent_spares_its_vms_and_their_sockets(root):
     service = settings_of(root, "host")
     assert (service["KillMode"], service["RuntimeDirectoryPreserve"]) == ("process", "yes")
-    assert f'run-dir = "/run/{service["RuntimeDirectory"]}"' in (root / "etc/baton/host.toml").read_text()
+    assert f'run-dir = "/run/{service["RuntimeDirectory"]}"' in (root / "usr/share/baton/host.toml").read_text()
 
 
 def test_vfio_devices_are_prepared_as_root_from_the_agents_own_settings_and_for_its_user(root):
@@ -99,7 +100,7 @@ def test_it_loads_bbr_and_adds_to_the_algorithms_that_are_allowed(root, tmp_path
 def test_each_program_accepts_its_configuration_and_asks_only_for_certificates(root, tmp_path, service):
     config = tmp_path / "config.toml"
     config.write_text(
-        re.sub(r'"/(etc|var|run)/', rf'"{tmp_path}/\1/', (root / f"etc/baton/{service}.toml").read_text())
+        re.sub(r'"/(etc|var|run)/', rf'"{tmp_path}/\1/', (root / f"usr/share/baton/{service}.toml").read_text())
     )
     started = run(root / f"usr/bin/baton-{service}", "--config", config)
     assert started.returncode != 0 and f"{tmp_path}/etc/baton/" in started.stderr and "baton certs" in started.stderr
