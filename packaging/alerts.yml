@@ -9,6 +9,8 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "VMs that are down, or not known to run: {{ $value }}. `baton vm list --down` says why."
+          # Not a label, or the minute would start again whenever a VM's cause changed.
+          causes: '{{ range query "max by (cause) (baton_vms_down) > 0" | sortByLabel "cause" }}{{ .Labels.cause }}={{ .Value }} {{ end }}'
 
       - alert: BatonHandoverInDoubt
         expr: max(baton_handovers_in_doubt) > 0

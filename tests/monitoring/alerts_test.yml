@@ -177,3 +177,19 @@ tests:
         eval_time: 60m
         exp_samples:
           - { labels: '{alertname="BatonHostsAwaited"}', value: 1 }
+
+  - name: VMs are down for two causes, and one's cause changes within the alert's minute
+    interval: 15s
+    input_series:
+      - { series: 'baton_vms_down{instance="a",cause="host_unreachable"}', values: "3 3 0x8" }
+      - { series: 'baton_vms_down{instance="a",cause="host_fenced"}', values: "0 0 2x8" }
+      - { series: 'baton_vms_down{instance="b",cause="host_fenced"}', values: "0 0 2x8" }
+      - { series: 'baton_vms_down{instance="a",cause="hung"}', values: "0 0 1x8" }
+    alert_rule_test:
+      - alertname: BatonVmsDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "VMs that are down, or not known to run: 3. `baton vm list --down` says why."
+              causes: "host_fenced=2 hung=1 "
