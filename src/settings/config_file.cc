@@ -38,8 +38,8 @@ class TomlFile final : public CLI::Config {
  private:
   static void collect(const toml::table& table, const CLI::App& command, const std::vector<std::string>& parents,
                       std::vector<CLI::ConfigItem>& items) {
-    // A table is for its own command, not for one below it. What is outside any table is for all.
-    const bool applies = parents.empty() || command.get_subcommands().empty();
+    // A table is for the command that was named, not for one beside or below it. What is outside any table is for all.
+    const bool applies = parents.empty() || (command.parsed() && command.get_subcommands().empty());
     for (const auto& [key, value] : table) {
       const std::string name{key.str()};
       const auto inner = command.get_subcommands([&](const CLI::App* each) { return each->check_name(name); });

@@ -27,3 +27,11 @@ def test_a_flag_that_is_false_counts_as_not_given(cluster, tmp_path):
     assert "requires --parallel" in cluster.run("drain", "host-0", "--config", config, status=2).stderr
     config.write_text("[drain]\nparallel = false\n")
     cluster.run("drain", "host-0", "--config", config, status=2)
+
+
+def test_the_table_of_a_command_that_was_not_named_has_no_effect(cluster, tmp_path):
+    config = tmp_path / "baton.toml"
+    config.write_text("[vm.list]\nmax-age = '4s'\n")
+    cluster.run("rack", "list")
+    with cluster.paused("store-0"):
+        cluster.run("rack", "list", "--config", config, "--timeout", "0", status=5)
