@@ -1,6 +1,7 @@
 // Calls the API: retries on the next controller, gathers pages, and turns statuses into exit codes.
 #include "cli/client.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
@@ -9,6 +10,7 @@
 #include <random>
 #include <thread>
 
+#include "cli/lost_tokens.h"
 #include "cli/refusal.h"
 #include "control/requests/recency.h"
 #include "security/grpc.h"
@@ -79,6 +81,13 @@ std::optional<Duration> pushback(const grpc::ClientContext& context) {
   return from_ms(ms);
 }
 
+// An event's cursor can be out of range too, and any argument can be invalid.
+bool refuses_token(const grpc::Status& status) {
+  const std::string message = status.error_message();
+  return (status.error_code() == grpc::OUT_OF_RANGE && absl::StrContains(message, "token")) ||
+         (status.error_code() == grpc::INVALID_ARGUMENT && absl::StrContains(message, control::kAfterHeader));
+}
+
 // `fetch` makes the call that `page` is part of.
 template <typename Response, typename Item, typename Fetch>
 std::vector<Item> gather(v1::Page& page, size_t limit, google::protobuf::RepeatedPtrField<Item>* (Response::*items)(),
@@ -146,13 +155,16 @@ std::unique_ptr<Client::Stub> Client::stub_for(size_t controller) const {
 
 grpc::Status Client::with_recency(grpc::ClientContext& context, const std::function<grpc::Status()>& call) const {
   const TokenFile::Content before = token_file_ ? token_file_->read() : TokenFile::Content{};
-  if (max_age_ > 0s && (!token_file_ || before.token()))
+  const std::optional<std::string> quoted = token_to_quote(before);
+  if (max_age_ > 0s && (!token_file_ || (quoted && before.token())))
     context.AddMetadata(control::kMaxAgeHeader, std::to_string(to_ms(max_age_)));
-  // A strict read has it too, or its answer would replace a token that a restore has lost, and nobody would be told.
-  if (const auto token = before.token()) context.AddMetadata(control::kAfterHeader, *token);
+  // Every call has it, or its answer would replace a token that a restore has lost, and nobody would be told.
+  if (quoted) context.AddMetadata(control::kAfterHeader, *quoted);
   grpc::Status status = call();
   const bool is_answered = exit_for(status.error_code()) != Exit::kUnreachable && !pushback(context);
-  if (token_file_ && is_answered) token_file_->update(before, trailer(context, control::kTokenTrailer));
+  if (!token_file_ || !is_answered) return status;
+  if (quoted && refuses_token(status)) note_lost_token(*token_file_, before, status.error_message());
+  token_file_->update(before, has_lost_token(before) ? std::nullopt : trailer(context, control::kTokenTrailer));
   return status;
 }
 
@@ -175,7 +187,7 @@ Client::Attempt Client::hedged(Attempt first, Attempt second, std::function<void
     ended.set_value();
     others_context.TryCancel();
     std::unique_ptr<Stub> answered = hedge.get();
-    if (status.ok() || !answered) return status;
+    if (status.ok() || refuses_token(status) || !answered) return status;
     take_second();
     current_ = other;
     stub_ = std::move(answered);

@@ -1,4 +1,5 @@
-// One line, which is read and replaced under a lock.
+// One line, which is read and replaced under a lock. A token that no longer covers every command is kept beside the
+// mark that says so: a read must then be strict, but still learns of a restore.
 #include "cli/token_file.h"
 
 #include <absl/strings/ascii.h>
@@ -10,16 +11,20 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
+#include <mutex>
 #include <random>
 
 #include "base/descriptor.h"
 #include "cli/error.h"
+#include "cli/lost_tokens.h"
 
 namespace baton::cli {
 namespace {
 
 constexpr std::string_view kHasToken = "baton-token ";
-// A random number follows, so that a command notices if another has written this meanwhile.
+// A random number follows, so that a command notices if another has written this meanwhile. After it may come a space
+// and an earlier token.
 constexpr std::string_view kHasNone = "baton-no-token ";
 constexpr size_t kLongestLine = 256;
 
@@ -65,9 +70,32 @@ class LockedFile {
   Descriptor file_;
 };
 
-std::string line_without_token() {
+std::string line_without_token(const std::string& earlier = "") {
   std::random_device random;
-  return fmt::format("{}{:08x}{:08x}", kHasNone, random(), random());
+  return fmt::format("{}{:08x}{:08x}{}{}", kHasNone, random(), random(), earlier.empty() ? "" : " ", earlier);
+}
+
+// Empty if the line has none.
+std::string any_token_in(const std::string& line) {
+  if (line.starts_with(kHasToken)) return line.substr(kHasToken.size());
+  const size_t space = line.find(' ', kHasNone.size());
+  return space == std::string::npos ? "" : line.substr(space + 1);
+}
+
+struct Loss {
+  TokenFile file;
+  std::string message;
+};
+
+// Of the whole process, which has a client for each cell and thread.
+struct Losses {
+  std::mutex mutex;
+  std::map<std::string, Loss> by_token;
+};
+
+Losses& losses() {
+  static Losses all;
+  return all;
 }
 
 }  // namespace
@@ -86,7 +114,41 @@ TokenFile::Content TokenFile::read() const {
 
 void TokenFile::update(const Content& before, const std::optional<std::string>& token) const {
   const LockedFile file(path_);
-  file.write(token && file.read() == before.text ? std::string(kHasToken) + *token : line_without_token());
+  const std::string line = file.read();
+  if (token && line == before.text) {
+    // The empty token stands for nothing.
+    return file.write(token->empty() ? line_without_token() : std::string(kHasToken) + *token);
+  }
+  const std::string earlier = any_token_in(line);
+  file.write(line_without_token(earlier.empty() ? token.value_or("") : earlier));
+}
+
+std::optional<std::string> token_to_quote(const TokenFile::Content& content) {
+  std::string token = any_token_in(content.text);
+  const std::lock_guard lock(losses().mutex);
+  // A command that carries on, such as a rollout's worker, would otherwise have every read refused.
+  if (token.empty() || losses().by_token.contains(token)) return std::nullopt;
+  return token;
+}
+
+bool has_lost_token(const TokenFile::Content& content) {
+  const std::lock_guard lock(losses().mutex);
+  return losses().by_token.contains(any_token_in(content.text));
+}
+
+void note_lost_token(const TokenFile& file, const TokenFile::Content& content, const std::string& message) {
+  const std::lock_guard lock(losses().mutex);
+  losses().by_token.emplace(any_token_in(content.text), Loss{file, message});
+}
+
+void forget_lost_token_told_in(std::string_view error) {
+  const std::lock_guard lock(losses().mutex);
+  for (const auto& [token, loss] : losses().by_token) {
+    if (error.find(loss.message) == std::string_view::npos) continue;
+    if (const TokenFile::Content now = loss.file.read(); any_token_in(now.text) == token) loss.file.update(now, "");
+    // Another cell's loss has the same words, and is told by the next command.
+    return;
+  }
 }
 
 }  // namespace baton::cli

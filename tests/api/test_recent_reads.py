@@ -48,19 +48,50 @@ def test_only_an_answer_from_the_mirror_has_a_token(shared_cluster):
     assert call(channel(shared_cluster), "CreateVms")[1] is None
 
 
+def restore(cluster, backup):
+    cluster.crash("store-0")
+    shutil.rmtree(cluster.dir / "store-0/data")
+    with cluster.paused("controller-0"), cluster.background("up"):
+        cluster.run("cluster", "restore", backup, "--timeout", "2m")
+    eventually(lambda: cluster.json("cluster", "show", "--timeout", "2m")["state"] == "READY", "the restore to end")
+
+
 @pytest.mark.parametrize("age", [("--max-age", "3s"), ()], ids=["recent", "strict"])
 def test_the_command_line_says_once_that_a_restore_has_lost_its_token(cluster, tmp_path, age):
     file = ("--token-file", tmp_path / "token")
     cluster.run("cluster", "backup", tmp_path / "backup")
     cluster.run("host", "label", "host-0", "--set", "lost=yes", *file)
     assert cluster.json("host", "show", "host-0", "--max-age", "3s", *file)["spec"]["labels"]["lost"] == "yes"
-    cluster.crash("store-0")
-    shutil.rmtree(cluster.dir / "store-0/data")
-    with cluster.paused("controller-0"), cluster.background("up"):
-        cluster.run("cluster", "restore", tmp_path / "backup", "--timeout", "2m")
-    eventually(lambda: cluster.json("cluster", "show", "--timeout", "2m")["state"] == "READY", "the restore to end")
+    restore(cluster, tmp_path / "backup")
     assert "restored" in cluster.run("host", "list", *age, *file, status=2).stderr
     assert "lost" not in cluster.json("host", "show", "host-0", "--max-age", "3s", *file)["spec"]["labels"]
+
+
+def test_no_other_command_hides_a_restore_from_the_next_read(cluster, tmp_path):
+    files = {cause: ("--token-file", tmp_path / cause) for cause in ("typo", "watch", "completion", "change")}
+    cluster.run("cluster", "backup", tmp_path / "backup")
+    for file in files.values():
+        cluster.run("host", "label", "host-0", "--set", "lost=yes", *file)
+    cluster.run("fencing", "set", "--reserve", "500", *files["typo"], status=2)
+    cluster.run("vm", "create", "web", *SMALL)
+    cluster.run("migrate", "web", *files["watch"])
+    cluster.run("vm", "delete", "web")
+    etag = cluster.json("cluster", "show")["etag"]
+    restore(cluster, tmp_path / "backup")
+    cluster.run(*files["completion"], "completion", "--line", "baton host show ")
+    # With an etag, it makes no read first.
+    cluster.run("revoke", "operator:bob", "--reason", "left", "--etag", etag, *files["change"], status=4)
+    read = ("host", "list", "--max-age", "3s")
+    firsts = {cause: cluster.run(*read, *file, status=None) for cause, file in files.items()}
+    assert [cause for cause, first in firsts.items() if first.returncode != 2 or "restored" not in first.stderr] == []
+    for file in files.values():
+        cluster.run(*read, *file)
+
+
+def test_the_command_line_says_once_that_its_token_is_damaged(shared_cluster, tmp_path):
+    (tmp_path / "token").write_text("baton-token damaged\n")
+    assert "not a token" in shared_cluster.run("host", "list", "--token-file", tmp_path / "token", status=2).stderr
+    shared_cluster.run("host", "list", "--token-file", tmp_path / "token")
 
 
 def test_the_command_line_refuses_a_bad_age_or_file_and_changes_nothing(shared_cluster, tmp_path):

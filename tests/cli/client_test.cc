@@ -36,11 +36,13 @@ class Controller final : public v1::Baton::Service {
   // Of the last.
   std::atomic<std::chrono::system_clock::time_point> deadline;
   std::atomic<size_t> recency_headers = 0;
+  std::atomic<bool> allowed_an_age = false;
 
  private:
   grpc::Status answer(const grpc::ServerContext& context) {
     ++calls;
     deadline = context.deadline();
+    allowed_an_age = context.client_metadata().count("baton-max-age-ms") > 0;
     recency_headers =
         context.client_metadata().count("baton-max-age-ms") + context.client_metadata().count("baton-after");
     while (frozen_ && !context.IsCancelled()) std::this_thread::sleep_for(1ms);
@@ -85,7 +87,8 @@ TEST_F(ClientTest, AfterAnAnswerWithNoTokenTheNextReadIsStrict) {
   client.get(&Client::Stub::GetVm, "web");
   EXPECT_EQ(well_.recency_headers, 2);
   client.get(&Client::Stub::GetVm, "web");
-  EXPECT_EQ(well_.recency_headers, 0);
+  EXPECT_FALSE(well_.allowed_an_age);
+  EXPECT_EQ(well_.recency_headers, 1);
 }
 
 TEST(TokenFile, KeepsNeitherTokenOfTwoCallsThatOverlap) {

@@ -14,7 +14,7 @@ void require_known_if_all_answer(Context& context, const v1::HostSelector& selec
   Zone zone = context.zone();
   split(zone, selector);
 } catch (const Error& error) {
-  if (error.exit() == Exit::kNotFound) throw;
+  if (error.exit() == Exit::kNotFound || error.exit() == Exit::kBadInput) throw;
 }
 
 void add_list(CLI::App& host, Context& context) {
