@@ -10,6 +10,7 @@
 #include "security/authority.h"
 #include "security/flags.h"
 #include "security/grpc.h"
+#include "settings/command_line.h"
 #include "settings/flags.h"
 #include "simulation/hollow/hollow_host.h"
 #include "simulation/hollow/orders.h"
@@ -174,7 +175,7 @@ int main(int argc, char** argv) try {
                "baton-hollow"};
   hollow::Settings settings;
   settings.add_to(app);
-  CLI11_PARSE(app, argc, argv);
+  if (const auto status = baton::settings::parse_or_explain(app, argc, argv)) return *status;
 
   log::start("baton-hollow", settings.name, settings.log_level);
   std::signal(SIGPIPE, SIG_IGN);

@@ -8,8 +8,10 @@
 #include "base/log.h"
 #include "cli/commands/backend_flags.h"
 #include "cli/commands/commands.h"
+#include "cli/lost_tokens.h"
 #include "cli/output/table.h"
 #include "cli/watchdog.h"
+#include "settings/command_line.h"
 
 #ifdef BATON_SIMULATION
 #include "simulation/settings/behaviour_flags.h"
@@ -153,7 +155,7 @@ Exit run(int argc, char** argv) {
   context.subjects = [&app] { return subjects_of(*innermost(app).second); };
 
   try {
-    app.parse(argc, argv);
+    settings::parse_command_line(app, argc, argv);
     return context.exit;
   } catch (const CLI::Success& help) {
     app.exit(help);
@@ -169,7 +171,9 @@ Exit run(int argc, char** argv) {
     return complain(Exit::kBadInput, fmt::format("{}; see '{} --help'", problem, words));
   } catch (const Error& error) {
     const std::string advice = error.exit() == Exit::kUnreachable ? context.advice_on_repeating() : "";
-    return complain(error.exit(), error.what() + advice);
+    complain(error.exit(), error.what() + advice);
+    forget_lost_token_told_in(error.what());
+    return error.exit();
   }
 }
 

@@ -10,6 +10,7 @@
 #include "security/flags.h"
 #include "security/grpc.h"
 #include "service/service.h"
+#include "settings/command_line.h"
 #include "settings/flags.h"
 #include "zone/list_service.h"
 #include "zone/page.h"
@@ -96,7 +97,7 @@ int main(int argc, char** argv) try {
   CLI::App app{"Serves the lists and the web page of a whole zone.", "baton-zone"};
   baton::zone::Flags flags;
   flags.add_to(app);
-  CLI11_PARSE(app, argc, argv);
+  if (const auto status = baton::settings::parse_or_explain(app, argc, argv)) return *status;
   baton::log::start("baton-zone", "", "info");
   baton::security::log_for_libraries();
   baton::zone::run(flags);
