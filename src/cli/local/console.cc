@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "cli/error.h"
 #include "cli/local/guest.h"
+#include "cli/output/screen.h"
 
 namespace baton::cli {
 namespace {
@@ -68,7 +69,7 @@ ConsoleEnd attach_terminal(const Descriptor& console) {
     if ((ends[0].revents & ~POLLOUT) != 0) {
       const ssize_t length = ::read(console.get(), bytes.data(), bytes.size());
       if (length <= 0) return ConsoleEnd::kByGuest;
-      if (std::fwrite(bytes.data(), length, 1, stdout) != 1 || std::fflush(stdout) != 0) break;
+      print(std::string(bytes.data(), length));
     }
     if (ends[1].revents != 0) {
       const ssize_t length = ::read(STDIN_FILENO, bytes.data(), bytes.size());

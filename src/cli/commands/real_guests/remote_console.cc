@@ -1,6 +1,7 @@
 // One thread reads and another types, each with a client of its own. To the terminal they look like a guest's socket.
 #include "cli/commands/real_guests/remote_console.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <sys/socket.h>
 
@@ -10,6 +11,7 @@
 #include <thread>
 
 #include "cli/local/console.h"
+#include "cli/output/screen.h"
 #include "hypervisor/console.h"
 
 namespace baton::cli {
@@ -37,17 +39,19 @@ class RemoteConsole {
   void show_history() {
     for (int reads = 0; reads < kMostReadsOfHistory; ++reads) {
       const std::string text = read();
-      std::fwrite(text.data(), 1, text.size(), stdout);
+      print(text);
       if (text.size() < kMostConsoleBytes) break;
     }
-    std::fflush(stdout);
   }
 
   // Throws whatever has ended the session, unless the user has.
   void attach() {
     std::array threads{in_thread(&RemoteConsole::copy_output), in_thread(&RemoteConsole::copy_input)};
-    const ConsoleEnd ended = attach_terminal(terminals_);
-    hang_up();
+    const ConsoleEnd ended = [this] {
+      // Also if the output cannot be written, or the threads would never end.
+      const absl::Cleanup end_threads = [this] { hang_up(); };
+      return attach_terminal(terminals_);
+    }();
     for (std::future<void>& thread : threads) ended == ConsoleEnd::kByUser ? thread.wait() : thread.get();
   }
 
