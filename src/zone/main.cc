@@ -6,9 +6,11 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/log.h"
+#include "control/revocations/names.h"
 #include "security/flags.h"
 #include "security/grpc.h"
 #include "service/service.h"
+#include "settings/command_line.h"
 #include "settings/flags.h"
 #include "zone/list_service.h"
 #include "zone/page.h"
@@ -33,10 +35,7 @@ struct Flags {
     settings::add_listen_address(app, "--listen", listen, "Where to serve the API")->required();
     settings::add_listen_address(app, "--web", web, "Where to serve the web page");
     settings::add_list(app, "--revoked", revoked, "Refuse these callers: ROLE:NAME, or ROLE:NAME:SERIAL",
-                       [](const std::string& name) {
-                         const bool has_role = security::parse_role(name.substr(0, name.find(':'))).has_value();
-                         return has_role && name.find(':') != std::string::npos ? "" : "it must begin with ROLE:";
-                       });
+                       control::problem_with_revocation);
     security.add_to(app);
     settings::add_standard_flags(app);
   }
@@ -98,7 +97,7 @@ int main(int argc, char** argv) try {
   CLI::App app{"Serves the lists and the web page of a whole zone.", "baton-zone"};
   baton::zone::Flags flags;
   flags.add_to(app);
-  CLI11_PARSE(app, argc, argv);
+  if (const auto status = baton::settings::parse_or_explain(app, argc, argv)) return *status;
   baton::log::start("baton-zone", "", "info");
   baton::security::log_for_libraries();
   baton::zone::run(flags);

@@ -1,6 +1,7 @@
 // One thread reads and another types, each with a client of its own. To the terminal they look like a guest's socket.
 #include "cli/commands/real_guests/remote_console.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <sys/socket.h>
 
@@ -10,6 +11,7 @@
 #include <thread>
 
 #include "cli/local/console.h"
+#include "cli/output/screen.h"
 #include "hypervisor/console.h"
 
 namespace baton::cli {
@@ -37,18 +39,28 @@ class RemoteConsole {
   void show_history() {
     for (int reads = 0; reads < kMostReadsOfHistory; ++reads) {
       const std::string text = read();
-      std::fwrite(text.data(), 1, text.size(), stdout);
+      print(text);
       if (text.size() < kMostConsoleBytes) break;
     }
-    std::fflush(stdout);
   }
 
   // Throws whatever has ended the session, unless the user has.
   void attach() {
     std::array threads{in_thread(&RemoteConsole::copy_output), in_thread(&RemoteConsole::copy_input)};
-    const ConsoleEnd ended = attach_terminal(terminals_);
-    hang_up();
+    const ConsoleEnd ended = [this] {
+      // Also if the output cannot be written, or the threads would never end.
+      const absl::Cleanup end_threads = [this] { hang_up(); };
+      return attach_terminal(terminals_);
+    }();
     for (std::future<void>& thread : threads) ended == ConsoleEnd::kByUser ? thread.wait() : thread.get();
+  }
+
+  // Another VM may have its name by now, so only the session can tell.
+  bool is_deleted() try {
+    read();
+    return false;
+  } catch (const Error& error) {
+    return error.exit() == Exit::kNotFound;
   }
 
  private:
@@ -129,16 +141,19 @@ bool has_ended(Client& client, const std::string& name) try {
 }  // namespace
 
 void attach_to_console(Context& context, const std::string& vm) {
-  v1::ChangeRequest request = context.change(vm);
+  // It has no idempotency key. With an earlier command's, what is typed here would pass for a repeat of what that
+  // typed.
+  v1::ChangeRequest request;
+  request.set_name(vm);
   request.set_etag(context.etag(vm));
   RemoteConsole console(context, context.client().call(&Stub::OpenConsole, request).id());
   console.show_history();
   try {
     console.attach();
   } catch (const Error& error) {
-    // Another VM may have a deleted one's name by now.
-    const bool is_deleted = error.exit() == Exit::kNotFound;
-    if (!is_deleted && (error.exit() != Exit::kRefused || !has_ended(context.client(), vm))) throw;
+    // A call is refused from the moment that the VM begins to stop, or to be deleted.
+    const bool is_over = error.exit() == Exit::kRefused && (has_ended(context.client(), vm) || console.is_deleted());
+    if (!is_over && error.exit() != Exit::kNotFound) throw;
     fmt::print(stderr, "\n{} has stopped.\n", vm);
   }
 }
