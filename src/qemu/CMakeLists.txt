@@ -8,7 +8,7 @@ baton_library(baton_qemu_settings
 pkg_check_modules(MNL REQUIRED IMPORTED_TARGET GLOBAL libmnl)
 pkg_check_modules(LZMA REQUIRED IMPORTED_TARGET GLOBAL liblzma)
 baton_library(baton_qemu_probe
-  SOURCES process/confinement.cc machine/image_file.cc process/launch.cc machine/monitor.cc
+  SOURCES process/confinement.cc images/image_file.cc process/launch.cc machine/monitor.cc
           disk/formats.cc machine/probe.cc network/links.cc process/diverted_syncs.cc process/tool.cc
           hardware/firmware.cc
   USES baton_qemu_settings baton_vm_link absl::strings nlohmann_json::nlohmann_json PkgConfig::LZMA PkgConfig::MNL)
@@ -46,7 +46,7 @@ baton_library(baton_qemu
           disk/boot_file.cc disk/flush_times.cc disk/flusher.cc disk/sync_relay.cc
           hardware/clock_setter.cc hardware/pci.cc machine/disk_devices.cc unsent_state.cc
           machine/command_line.cc machine/disks.cc machine/halt_watch.cc
-          disk/bases.cc machine/heard_errors.cc disk/image_digests.cc machine/image_users.cc
+          images/bases.cc machine/heard_errors.cc images/image_digests.cc images/image_users.cc
           machine/images.cc machine/machine.cc machine/run_history.cc process/throttle.cc network/nic.cc
           console/console.cc console/serial_line.cc process/spare_threads.cc
           network/linux_bridge.cc network/open_vswitch.cc shim/shim_link.cc

@@ -8,7 +8,7 @@
 
 #include "hypervisor/ipc/run_folder.h"
 #include "qemu/disk/sync_relay.h"
-#include "qemu/machine/image_file.h"
+#include "qemu/images/image_file.h"
 #include "qemu/machine/monitor.h"
 
 namespace baton::qemu {

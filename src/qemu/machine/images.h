@@ -8,8 +8,8 @@
 #include <nlohmann/json.hpp>
 
 #include "baton/v1/qemu.pb.h"
-#include "qemu/disk/bases.h"
-#include "qemu/machine/image_users.h"
+#include "qemu/images/bases.h"
+#include "qemu/images/image_users.h"
 
 namespace baton::qemu {
 

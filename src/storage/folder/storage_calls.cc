@@ -112,7 +112,7 @@ Result rehearse(const Folder& folder, const fs::path& path, Time began) {
   return {.status = kOk, .content = bytes_of(times)};
 }
 
-// An image that is another VM's, or cannot be opened, is for the start to report. See qemu/machine/image_users.h.
+// An image that is another VM's, or cannot be opened, is for the start to report. See qemu/images/image_users.h.
 Result look_for_lock(const fs::path& image, std::string_view vm) {
   std::error_code ignored;
   const fs::path owner = fs::canonical(image, ignored).concat(".owner");

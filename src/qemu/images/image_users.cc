@@ -1,5 +1,5 @@
 // A VM first writes its records and then looks for others', so of two that race at least one sees the other.
-#include "qemu/machine/image_users.h"
+#include "qemu/images/image_users.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>

@@ -1,5 +1,5 @@
 // Opens first, and then checks what it has opened.
-#include "qemu/machine/image_file.h"
+#include "qemu/images/image_file.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>

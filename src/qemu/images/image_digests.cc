@@ -1,5 +1,5 @@
 // A digest is a sum over the pieces that are not all zeros, so it is the same whether or not a copy has kept the holes.
-#include "qemu/disk/image_digests.h"
+#include "qemu/images/image_digests.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
@@ -8,7 +8,7 @@
 
 #include "base/system_error.h"
 #include "qemu/disk/formats.h"
-#include "qemu/machine/image_users.h"
+#include "qemu/images/image_users.h"
 
 namespace baton::qemu {
 namespace {

@@ -8,7 +8,7 @@
 #include <map>
 #include <mutex>
 
-#include "qemu/machine/image_file.h"
+#include "qemu/images/image_file.h"
 
 namespace baton::qemu {
 

@@ -7,8 +7,8 @@
 
 #include <memory>
 
-#include "qemu/disk/image_digests.h"
-#include "qemu/machine/image_users.h"
+#include "qemu/images/image_digests.h"
+#include "qemu/images/image_users.h"
 
 namespace baton::qemu {
 

@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "qemu/machine/image_file.h"
+#include "qemu/images/image_file.h"
 
 namespace baton::qemu {
 

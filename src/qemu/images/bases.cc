@@ -1,5 +1,5 @@
 // A record is JSON, and is replaced in one step.
-#include "qemu/disk/bases.h"
+#include "qemu/images/bases.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -41,6 +41,16 @@ uint64_t hash_of_backing_name(const ImageFile& overlay) {
   const std::string header = overlay.read(overlay.open_to_read(), 0, kImageHeaderSize);
   const std::string name = backing_file_in(header).value_or(BackingFile{}).name;
   return XXH3_64bits(name.data(), name.size());
+}
+
+// Nothing else of Baton's needs a storage to rename files. On one that cannot, the name is absent for a moment.
+bool move_onto(const fs::path& draft, const fs::path& name) {
+  if (::rename(draft.c_str(), name.c_str()) == 0) return true;
+  if (errno != ENOSYS && errno != EOPNOTSUPP) return false;
+  ::unlink(name.c_str());
+  if (::link(draft.c_str(), name.c_str()) != 0) return false;
+  ::unlink(draft.c_str());
+  return true;
 }
 
 }  // namespace
@@ -87,7 +97,7 @@ bool Bases::write_record(const fs::path& overlay, const Record& record) {
   // That is what a short write means.
   errno = ENOSPC;
   if (::write(file.get(), text.data(), text.size()) != std::ssize(text) || ::fsync(file.get()) != 0 ||
-      ::rename(draft.c_str(), (overlay.string() + kRecordsEnding).c_str()) != 0) {
+      !move_onto(draft, overlay.string() + kRecordsEnding)) {
     const int error = errno;
     ::unlink(draft.c_str());
     errno = error;
