@@ -68,7 +68,7 @@ def test_the_command_line_says_once_that_a_restore_has_lost_its_token(cluster, t
 
 
 def test_no_other_command_hides_a_restore_from_the_next_read(cluster, tmp_path):
-    files = {cause: ("--token-file", tmp_path / cause) for cause in ("typo", "watch", "completion")}
+    files = {cause: ("--token-file", tmp_path / cause) for cause in ("typo", "watch", "completion", "change")}
     cluster.run("cluster", "backup", tmp_path / "backup")
     for file in files.values():
         cluster.run("host", "label", "host-0", "--set", "lost=yes", *file)
@@ -76,8 +76,11 @@ def test_no_other_command_hides_a_restore_from_the_next_read(cluster, tmp_path):
     cluster.run("vm", "create", "web", *SMALL)
     cluster.run("migrate", "web", *files["watch"])
     cluster.run("vm", "delete", "web")
+    etag = cluster.json("cluster", "show")["etag"]
     restore(cluster, tmp_path / "backup")
     cluster.run(*files["completion"], "completion", "--line", "baton host show ")
+    # With an etag, it makes no read first.
+    cluster.run("revoke", "operator:bob", "--reason", "left", "--etag", etag, *files["change"], status=4)
     read = ("host", "list", "--max-age", "3s")
     firsts = {cause: cluster.run(*read, *file, status=None) for cause, file in files.items()}
     assert [cause for cause, first in firsts.items() if first.returncode != 2 or "restored" not in first.stderr] == []

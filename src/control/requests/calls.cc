@@ -175,7 +175,9 @@ void Calls::when_fresh(std::function<void(const absl::Status&)> then) {
   if (in_flight_ >= kMostInFlight) return then(overloaded("calls under way"));
   ++in_flight_;
   barrier_.await([this, principal = queue_.running_for(), then = std::move(then)](bool fresh) mutable {
-    if (fresh) principal.on_fresh();
+    // A caller whose token is lost gets no other to put in its place, or after a change it would never learn of that.
+    const std::optional<ReadToken>& after = principal.recency.after;
+    if (fresh && (!after || has_passed_through(*after))) principal.on_fresh();
     queue_.add(principal, [this, fresh, check_again = principal.check_again, then = std::move(then)] {
       --in_flight_;
       then(fresh ? check_again()
