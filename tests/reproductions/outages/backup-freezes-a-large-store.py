@@ -17,6 +17,7 @@ from rig.store_members import Stores
 KEYS = option("keys", 100_000 * 32)
 
 TIMED = True
+ALONE = True
 
 
 class Cluster(Loaded, Stores):

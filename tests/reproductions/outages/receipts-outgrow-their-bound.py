@@ -16,6 +16,7 @@ CALLS = 395_000 if CONTROL else option("calls", 520_000)
 CLIENTS = 2
 
 TIMED = True
+ALONE = True
 
 
 class Cluster(Loaded, Stores):

@@ -17,6 +17,7 @@ VMS, CORES, LOAD = option("vms", 7000), option("cores", 1), option("load", 0.4)
 HOSTS = VMS // 100
 
 TIMED = True
+ALONE = True
 
 
 def stall(c):

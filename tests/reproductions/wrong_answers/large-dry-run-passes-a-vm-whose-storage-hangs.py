@@ -13,6 +13,7 @@ from rig.cluster import finish, wait
 OLD = [f"old-{i:03}" for i in range(260)]
 
 TIMED = True
+ALONE = True
 
 
 def main():
