@@ -6,4 +6,4 @@
 
 **Fix.** That wait leaves the record as it is.
 
-**Test.** `Fencing.TheHoldOnAHostThatNoCutTurnsOff…`.
+**Test.** The script of this name, and `Fencing.TheHoldOnAHostThatNoCutTurnsOff…`.
