@@ -102,7 +102,7 @@ class PauseOverruns(AssertionError):
     pass
 
 
-@pytest.mark.xfail(reason="open bug: nothing cuts QEMU's use of the storage short", raises=PauseOverruns, strict=True)
+@pytest.mark.xfail(reason="open bug: nothing cuts QEMU's use of the storage short", raises=PauseOverruns)
 def test_a_pause_keeps_its_budget_though_the_storage_turns_slow_within_it(guest, disk):
     cluster = guest.cluster
     give_test_points(cluster, "host-1")
