@@ -29,8 +29,11 @@ The hard part is a record that has outlived its overlay, since a new overlay und
 - A header that names another backing file has been rebased, which is the operator's word.
 - Any other is compared. A refusal names the record, which an operator who knows better removes.
 
+A destination first read a changed base before it answered its agent, and was killed for its silence each time; an independent test found that with `chmod`. Now only a boot and the source wait for the read.
+
 ## What it costs
 
+- A copy that drops the times is refused if the base's first read never ended. Samples could let it pass, but could also pass another base.
 - One read of each base, in the background. After a copy of the storage, the first boot over each base waits for that read, and so does a move after a base's times have changed.
 - A few requests of the storage at each boot and at the start of each attempt, none in the pause.
 - An overlay that only earlier releases have run has no record, so its next boot takes the base that it finds. So does a copy of an overlay that was made without the record.

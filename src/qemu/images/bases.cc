@@ -43,6 +43,37 @@ uint64_t hash_of_backing_name(const ImageFile& overlay) {
   return XXH3_64bits(name.data(), name.size());
 }
 
+// An overlay that is new has no data to lose, and one that names another backing file has been rebased.
+size_t count_comparable(const auto& earlier, const auto& present) {
+  if (present.empty_since_ns != 0 && present.empty_since_ns != earlier.empty_since_ns) return 0;
+  size_t count = 0;
+  while (count < std::min(present.bases.size(), earlier.bases.size()) &&
+         present.bases[count].first == earlier.bases[count].first) {
+    ++count;
+  }
+  return count;
+}
+
+// Returns what it holds now. That may take a read of all of it.
+ImageContents require_same(ImageDigests& digests, const ImageFile& base, const ImageContents& earlier,
+                           const ImageFile& overlay, const fs::path& record) {
+  ImageContents found = digests.look_at(base);
+  if (digests.holds(base, earlier)) {
+    if (!earlier.digest.empty()) found.digest = earlier.digest;
+    return found;
+  }
+  if (earlier.digest.empty() && found.stamp.size == earlier.stamp.size) {
+    throw std::runtime_error(
+        fmt::format("image {} has been written or copied since {} was run over it, and had no digest yet; put it back "
+                    "with its time, as cp -a does, or, only if it holds the same, remove {}",
+                    base.name, overlay.name, record.string()));
+  }
+  throw std::runtime_error(
+      fmt::format("image {} is not the base that {} was run over, so the guest would read wrong data; put that base "
+                  "back or, only if the overlay was made for this one, remove {}",
+                  base.name, overlay.name, record.string()));
+}
+
 // Nothing else of Baton's needs a storage to rename files. On one that cannot, the name is absent for a moment.
 bool move_onto(const fs::path& draft, const fs::path& name) {
   if (::rename(draft.c_str(), name.c_str()) == 0) return true;
@@ -123,7 +154,10 @@ Bases::Bases(Files files, const ImageUsers& users, std::shared_ptr<ImageDigests>
     if (!stored && !is_topmost) continue;
     Record present = describe(chain);
     if (stored) compare(chain, *stored, present);
+    const size_t compared = stored ? count_comparable(stored->record, present) : 0;
     if (is_topmost) present_[number] = std::move(present);
+    // The bases' own records would say no more.
+    if (compared == chain.size() - 1) number += compared;
   }
 }
 
@@ -135,19 +169,17 @@ Bases::Record Bases::describe(std::span<const ImageFile> chain) const {
   return record;
 }
 
-// Gives `present` the digests that still hold.
+// Gives `present` the digests that still hold. A destination must answer its agent soon, so a base that would have to
+// be read keeps what the record says of it. A boot compares that in record(), and a source before each attempt.
 void Bases::compare(std::span<const ImageFile> chain, const StoredRecord& stored, Record& present) const {
-  if (present.empty_since_ns != 0 && present.empty_since_ns != stored.record.empty_since_ns) return;
-  for (size_t base = 0; base < std::min(present.bases.size(), stored.record.bases.size()); ++base) {
-    const auto& [name_hash, earlier] = stored.record.bases[base];
-    if (name_hash != present.bases[base].first) return;
-    if (!digests_->holds(chain[base + 1], earlier)) {
-      throw std::runtime_error(
-          fmt::format("image {} is not the base that {} was run over, so the guest would read wrong data; put that "
-                      "base back or, only if the overlay was made for this one, remove {}",
-                      chain[base + 1].name, chain.front().name, stored.path.string()));
-    }
-    if (!earlier.digest.empty()) present.bases[base].second.digest = earlier.digest;
+  const ImageFile& overlay = chain.front();
+  const bool is_own_record = overlay.use != ImageUse::kBase && stored.path == overlay.path.string() + kRecordsEnding;
+  for (size_t base = 0; base < count_comparable(stored.record, present); ++base) {
+    const ImageContents& earlier = stored.record.bases[base].second;
+    ImageContents& found = present.bases[base].second;
+    const bool needs_read = found.digest.empty() && found.stamp.size == earlier.stamp.size;
+    found =
+        is_own_record && needs_read ? earlier : require_same(*digests_, chain[base + 1], earlier, overlay, stored.path);
   }
 }
 
@@ -163,6 +195,15 @@ bool Bases::is_same(size_t number, const ImageFile& found) const {
 }
 
 void Bases::record() {
+  for (auto& [number, record] : present()) {
+    const ImageFile& overlay = files_->at(number);
+    for (size_t below = number + 1; auto& base : record.bases) {
+      base.second =
+          require_same(*digests_, files_->at(below++), base.second, overlay, overlay.path.string() + kRecordsEnding);
+    }
+    const std::scoped_lock lock(mutex_);
+    present_[number] = record;
+  }
   if (!write_records() && !means_full(errno)) throw_system_error("cannot record which bases the guest has");
 }
 
