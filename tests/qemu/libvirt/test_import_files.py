@@ -96,12 +96,25 @@ def test_a_refused_import_removes_no_file_that_a_vm_has(site):
 def test_a_repeat_advises_removing_nothing_and_with_its_key_succeeds(site):
     text = with_disk(site, "one", "first")
     run(site, text, "--idempotency-key", "once")
-    before = contents(site.images)
+
+    def images():
+        """A running guest raises the storage's marks whenever it likes."""
+        return {name: digest for name, digest in contents(site.images).items() if not name.startswith(".mark")}
+
+    before = images()
     said = run(site, text, status=4).stderr
     assert "already a VM named db" in said and "remove" not in said
     assert "already a VM named db" in run(site, text, "--idempotency-key", "other", status=4).stderr
     run(site, text, "--idempotency-key", "once")
-    assert contents(site.images) == before
+    assert images() == before
+
+
+def test_another_domain_is_no_repeat_though_it_has_the_key_and_the_same_paths(site):
+    text = with_disk(site, "one", "first")
+    run(site, text, "--idempotency-key", "once", "--no-wait")
+    (site.old / "one").rename(site.old / "imported")
+    assert with_disk(site, "one", "second") == text
+    assert "used for a different" in run(site, text, "--idempotency-key", "once", status=2).stderr
 
 
 def test_a_file_that_is_in_the_way_is_said_to_be_its_vms(site):

@@ -1,6 +1,7 @@
 // baton vm import.
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -13,6 +14,7 @@
 #include "cli/refusal.h"
 #include "hypervisor/backends.h"
 #include "qemu/settings/changes.h"
+#include "qemu/settings/images.h"
 #include "qemu/settings/nics.h"
 #include "qemu/settings/settings.h"
 
@@ -137,8 +139,26 @@ Domain domain_of(const CLI::App& command, const ImportArguments& arguments, cons
   throw Error(Exit::kBadInput, "a VM's name has up to 63 letters, digits, '-', '_' and '.'; give one with --name");
 }
 
-v1::CreateVmRequest request_for(const Domain& domain, const ImportStorage& storage, const ImportArguments& arguments) {
+// Tells this domain's files from another's of the same names. One in the folder changes once the guest runs.
+std::string originals_of(const Domain& domain, const ImportStorage& storage) {
+  const std::string folder = std::filesystem::canonical(storage.images) / "";
+  std::string text;
+  for (const qemu::NamedImage& image : qemu::images_of(domain.spec.qemu())) {
+    std::error_code ignored;
+    const bool is_inside = std::filesystem::weakly_canonical(image.name, ignored).native().starts_with(folder);
+    struct stat file {};
+    if (!is_inside) std::ignore = ::stat(image.name.c_str(), &file);
+    text += fmt::format("{} {} {} {}.{}\n", image.name, file.st_ino, file.st_size, file.st_mtim.tv_sec,
+                        file.st_mtim.tv_nsec);
+  }
+  return text;
+}
+
+v1::CreateVmRequest request_for(const Domain& domain, const std::string& originals, const ImportStorage& storage,
+                                const ImportArguments& arguments) {
   v1::CreateVmRequest request = arguments.request;
+  // A controller only compares this field, in place of the host, to tell a repeat from another use of its key.
+  request.set_host_group(request.host() + "\n" + originals);
   request.set_name(domain.name);
   request.set_storage(storage.id);
   *request.mutable_spec() = domain.spec;
@@ -187,11 +207,12 @@ void import(Context& context, const CLI::App& command, const ImportArguments& ar
     throw Error(Exit::kRefused, fmt::format("{} cannot be imported as it is", domain.name));
   }
   const ImportStorage storage = ImportStorage::find(context, arguments.images, hosts);
+  const std::string originals = originals_of(domain, storage);
   if (const std::optional<v1::Vm> vm = vm_named(context, domain.name))
-    return repeat(context, request_for(domain, storage, arguments), *vm, arguments);
+    return repeat(context, request_for(domain, originals, storage, arguments), *vm, arguments);
   Files files(storage.images, domain, [&](const auto& file) { return storage.vm_that_has(context.client(), file); });
   check_spec(domain.spec, candidates(context, arguments.request.host(), storage));
-  v1::CreateVmRequest request = request_for(domain, storage, arguments);
+  v1::CreateVmRequest request = request_for(domain, originals, storage, arguments);
   require_unused_in_other_cells(context, {request});
   const bool is_accepted = domain.losses.empty() || arguments.accepts_losses;
   const View plan = view_of(domain, files.steps());
