@@ -23,6 +23,8 @@ The inode counts only while the file is as long as the record says. A longer fil
 **Accepting.** One `baton storage accept` must serve every guest, and give up no later write. So each mark also has a number, above any that the storage has had, and the refusal offers the highest.
 Using that number as the file's size would have saved a field, but 10,000 files of a year's marks would take 150 GB in a copy that is not sparse.
 
+That number also covers guests that are running in the accepted folder, and a later copy has the acceptance too. So for a guest that has not stopped, it counts only in the folder in which it was given.
+
 **The witnesses stay.** The first plan was to delete them. But they alone keep a simulated VM off a copy's claims, and they tell the operator of a wrong mount before a guest needs it.
 They no longer decide about a guest's data, so their verdict may lapse once every host of the original is fenced.
 
@@ -31,3 +33,5 @@ A guest whose host died, and that was stopped without that host, must be accepte
 
 **What is left.** A snapshot that keeps inodes passes if the guest died with its host, and the storage's mark has not been recorded higher since. The proof in the earlier entry holds for that case.
 A guest's very first boot is marked once it runs, and not before, so that a start which fails leaves nothing in `images`.
+The first build failed a start whose mark could not be written, which stranded guests beside a full or read-only `images`. They now boot, and their host keeps trying. Until it succeeds, a copy can pass.
+A second mark among the claims would cover them, but `storage accept` would need a second place too.

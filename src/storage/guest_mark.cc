@@ -41,14 +41,19 @@ struct Comparison {
   Result own{};
   Result accepted{};
   int awaited = 3;
+  // The highest acceptance that was given in this very folder, and not in one that it is a copy of.
+  uint64_t accepted_here = 0;
+
+  // A longer file has seen a later boot or stop than the record, which a restore may have taken back.
+  bool was_copied_while_open() const { return own.number == mark.count() && is_another_file(mark, own); }
 
   std::string why_old() const {
     if (shared.number < terms.mark()) return describe_marks(shared.number, terms.mark());
-    if (accepted.number >= mark.number()) return "";
-    if (own.number < mark.count()) return "it was made before this guest last booted or stopped";
-    // A longer file has seen a later boot or stop than the record, which a restore may have taken back.
-    const bool was_copied = own.number == mark.count() && is_another_file(mark, own);
-    return was_copied ? "it was made while this guest ran, or before Baton saw it stop" : "";
+    if (own.number < mark.count() && accepted.number < mark.number())
+      return "it was made before this guest last booted or stopped";
+    // The guest may have gone on running in the folder in which an acceptance was given.
+    const bool lacks_writes = was_copied_while_open() && accepted_here < mark.number();
+    return lacks_writes ? "it was made while this guest ran, or before Baton saw it stop" : "";
   }
 
   MarkCheck outcome() const {
@@ -63,6 +68,18 @@ struct Comparison {
   }
 };
 
+void conclude(Storage& storage, const std::shared_ptr<Comparison>& comparison,
+              const std::function<void(MarkCheck)>& done) {
+  if (!comparison->was_copied_while_open() || comparison->accepted.status != Status::kOk)
+    return done(comparison->outcome());
+  cluster::GuestMark file;
+  note_file(file, comparison->accepted);
+  storage.look_for(fmt::format("images/{}-{}", kAcceptedName, file.inode()), [comparison, done](const Result& here) {
+    comparison->accepted_here = here.number;
+    done(here.status == Status::kFailed ? MarkCheck{.error = here.error} : comparison->outcome());
+  });
+}
+
 }  // namespace
 
 bool has_writable_disk(const v1::VmSpec& spec) {
@@ -74,10 +91,11 @@ void check_marks(Registry& registry, const cluster::VmRecord& guest, std::functi
   const v1::HostStorage* mounted = registry.mount().found();
   if (mounted && !guest.storage().empty() && mounted->id() != guest.storage())
     comparison->wrong_storage = describe_wrong_storage(mounted->id(), guest.storage());
+  Storage& storage = registry.storage();
   const auto look_for = [&](std::string path, Result& answer) {
-    registry.storage().look_for(std::move(path), [comparison, &answer, done](Result result) {
+    storage.look_for(std::move(path), [&storage, comparison, &answer, done](Result result) {
       answer = std::move(result);
-      if (--comparison->awaited == 0) done(comparison->outcome());
+      if (--comparison->awaited == 0) conclude(storage, comparison, done);
     });
   };
   look_for(kMarkFile, comparison->shared);
@@ -111,7 +129,9 @@ Time GuestMarker::advance(Time now, Need need, const cluster::VmRecord& guest) {
     error_.clear();
     retry_.reset();
   }
-  if (need == Need::kNothing || raised_) return kNever;
+  if (need == Need::kNothing || (raised_ && error_.empty())) return kNever;
+  if (const Time due = retry_.due(now); raised_ && now < due) return due;
+  raised_.reset();
   const Time overdue = now < overdue_at_ ? overdue_at_ : kNever;
   if (!registry_.error().empty()) error_ = registry_.error();
   if (registry_.mount().is_copy()) error_ = registry_.mount().doubt();
@@ -131,17 +151,24 @@ void GuestMarker::on_checked(const MarkCheck& found, const cluster::GuestMark& r
   // It is above every number that an operator has been offered, so an earlier acceptance does not give it up.
   const uint64_t highest = std::max({terms.mark(), terms.highest_guest_mark(), recorded.number(), found.accepted});
   mark.set_number(std::min(highest + 1, kHighestMark));
-  registry_.storage().extend(mark_file(vm_.value), 1 + std::max(found.count, recorded.count()),
-                             then([this, mark](const Result& result) { on_extended(result, mark); }));
+  const auto on_result = [this, mark, recorded](const Result& result) {
+    // A folder that is full or read-only must not keep a guest from the disks that it has. So the recorded mark
+    // stands until a later try succeeds.
+    if (result.status == Status::kFailed) raised_ = recorded;
+    on_extended(result, mark);
+  };
+  registry_.storage().extend(mark_file(vm_.value), 1 + std::max(found.count, recorded.count()), then(on_result));
 }
 
 void GuestMarker::on_extended(const Result& result, cluster::GuestMark mark) {
   if (result.status == Status::kFailed) return fail(result.error);
+  error_.clear();
   mark.set_count(result.number);
   if (!mark.is_open()) return void(raised_ = std::move(mark));
   const auto on_found = [this, mark](const Result& found) {
     if (found.status == Status::kFailed) return fail(found.error);
     if (found.number < mark.count()) return fail(mark_file(vm_.value) + " has been replaced");
+    error_.clear();
     note_file(raised_.emplace(mark), found);
   };
   registry_.storage().look_for(mark_file(vm_.value), then(on_found));

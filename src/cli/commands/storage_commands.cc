@@ -1,9 +1,11 @@
 // The commands about the guests' storage: create, accept and check. They use a folder, and no controller.
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "base/system_error.h"
 #include "cli/commands/commands.h"
 #include "cli/output/table.h"
 #include "storage/folder/folder.h"
@@ -54,6 +56,11 @@ void accept(const Context& context, const AcceptArguments& arguments) {
     throw Error(Exit::kNotFound, arguments.folder + " holds no storage's id; give the agents' --storage-dir");
   const fs::path images = (fs::path(arguments.folder) / storage::kMarkFile).parent_path();
   storage::Folder(images).extend(storage::kAcceptedName, arguments.mark);
+  // A copy of the folder gives that file another inode, so this one tells where the acceptance was given.
+  struct stat accepted = {};
+  if (::stat((images / storage::kAcceptedName).c_str(), &accepted) != 0)
+    throw_system_error("cannot examine " + (images / storage::kAcceptedName).string());
+  storage::Folder(images).extend(fmt::format("{}-{}", storage::kAcceptedName, accepted.st_ino), arguments.mark);
   const uint64_t mark = storage::Folder(images).extend(storage::kMarkName, arguments.mark);
   context.print({fmt::format("The mark of {} is {}.\n", printable(arguments.folder), mark),
                  nlohmann::ordered_json{{"folder", arguments.folder}, {"mark", mark}}.dump()});
