@@ -19,7 +19,7 @@ def copy_storage(cluster, to):
 @pytest.fixture
 def guest(start_cluster, tmp_path):
     """It runs on host-0, and has synced a write since the copy was made."""
-    (tmp_path / "images").mkdir()
+    (tmp_path / "images").mkdir(exist_ok=True)
     images = fill_with_images(tmp_path / "images")
     cluster = start_cluster("--images", images)
     qemu_img("create", "-f", "raw", images / "db.raw", "8M")
@@ -217,3 +217,15 @@ def test_nor_from_a_snapshot_that_was_taken_between_the_last_recorded_mark_and_a
     roll_back()
     cluster.start_only(*HOSTS, *controllers)
     mark_to_accept(guest)
+
+
+@pytest.fixture
+def no_room_for_marks(tmp_path):
+    """A file in the folder's place fails each raise, as a full disk would. Name it before `guest`."""
+    (tmp_path / "images").mkdir()
+    (tmp_path / "images/.marks").touch()
+
+
+@pytest.mark.xfail(reason="open bug: a guest whose mark cannot be written has none", raises=WriteIsLost, strict=True)
+def test_nor_from_a_late_copy_if_its_own_mark_could_not_be_written(no_room_for_marks, guest, tmp_path):
+    test_nor_from_a_copy_that_was_made_after_the_controllers_last_recorded_the_mark(guest, tmp_path)
