@@ -25,6 +25,10 @@ bool is_same_holder(const Holder& one, const Holder& other) {
   return is_same_copy(one, other) && one.token() == other.token();
 }
 
+bool is_claim_on(uint64_t vm_id, const claims::Claim& claim) {
+  return !claim.holders().empty() && claim.holders(0).vm_id() == vm_id;
+}
+
 bool writes_no_claims(const Holder& holder) {
   return holder.token() == 0;
 }
@@ -229,11 +233,18 @@ bool Claimant::is_cut_off(Time now, Duration at_least) const {
          !obstacle_.disk_is_locked() && !has_calls_left();
 }
 
+// The inquiry may have read back past the newest claim, for the spec of the last process that ran.
 const Holder* Claimant::powered_off() const {
-  for (const Holder& holder : inquired_claim().holders()) {
-    if (ends_read_.at(holder.token()).powered_off()) return &holder;
-  }
-  return nullptr;
+  const auto find_in = [this](const claims::Claim& claim) -> const Holder* {
+    for (const Holder& holder : claim.holders()) {
+      const auto end = ends_read_.find(holder.token());
+      if (end != ends_read_.end() && end->second.powered_off()) return &holder;
+    }
+    return nullptr;
+  };
+  if (!is_claim_on(sought_vm_id_, newest_)) return find_in(inquired_claim());
+  const Holder* newest = find_in(newest_);
+  return newest || !past_failed_starts_ ? newest : find_in(inquired_claim());
 }
 
 const Holder* Claimant::last_to_claim() const {
@@ -252,7 +263,9 @@ uint64_t Claimant::number_to_read_back() const {
   if (sought_vm_id_ == 0 || holders.empty()) return 0;
   if (holders.at(0).vm_id() == sought_vm_id_) {
     const bool is_read = !with_unread_end() && !with_unread_stop();
-    if (!past_failed_starts_ || !is_read || last_to_run() || powered_off()) return 0;
+    if (!is_read || last_to_run()) return 0;
+    // Only the newest claim is kept while an earlier one is read.
+    if (!is_claim_on(sought_vm_id_, newest_) && (!past_failed_starts_ || powered_off())) return 0;
   }
   return (earlier_ ? earlier_->number : number_) - 1;
 }
@@ -272,8 +285,9 @@ const Holder* Claimant::with_unread_stop() const {
 }
 
 void Claimant::record_stop(const cluster::VmRecord& record) {
-  if (inquired_claim().holders().empty() || powered_off()) return;
-  const Holder& last = inquired_claim().holders(0);
+  const claims::Claim& claim = is_claim_on(sought_vm_id_, newest_) ? newest_ : inquired_claim();
+  if (claim.holders().empty() || powered_off()) return;
+  const Holder& last = claim.holders(0);
   if (last.vm_id() != record.id() || last.lineage() != record.lineage() || last.epoch() > record.epoch()) return;
   claims::End end;
   end.set_powered_off(true);

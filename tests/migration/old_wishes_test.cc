@@ -73,6 +73,17 @@ TEST_F(GuestWithAnotherSpec, GetsItAlsoIfAnOperatorStartsItAtOnce) {
   EXPECT_THAT(is_recovered("epoch: 4 stopped: true", "first_epoch: 4"), ElementsAre("store CORRECT_SPEC"));
 }
 
+TEST_F(GuestWithAnotherSpec, GetsNoneFromAStartThatFailed) {
+  host.files()["vms/vm/1"] = "holders { host: 'a' token: 6 vm_id: 1 epoch: 5 " + spec("new") + "}";
+  host.files()["vms/vm/2"] = "holders { host: 'a' token: 7 vm_id: 1 epoch: 7 " + spec("wrong") + "}";
+  host.files()["vms/vm/ended-a-7"] = "never_ran: true";
+  host.files()["vms/vm/stopped-a-7"] = "powered_off: true";
+  ASSERT_THAT(is_recovered("epoch: 4", "id: 1"), ElementsAre("store CORRECT_SPEC"));
+  EXPECT_EQ(host.change().spec().qemu().disks(0).image(), "new");
+  host.set_disk("new");
+  EXPECT_THAT(is_recovered("epoch: 4", "id: 1"), Contains("store POWERED_OFF"));
+}
+
 TEST_F(GuestWithAnotherSpec, KeepsOneThatTheBackupGotAfterThatProcess) {
   EXPECT_THAT(is_recovered("epoch: 6"), ElementsAre("store RECOVER"));
 }

@@ -147,7 +147,7 @@ Custody::Wish Custody::correct_record() const {
 }
 
 Custody::Wish Custody::correct_spec() const {
-  const claims::Holder* last = claim_.last_to_claim();
+  const claims::Holder* last = claim_.last_to_run();
   if (!last || !has_later_spec(*last, record())) return std::nullopt;
   Change correction = change(Change::CORRECT_SPEC, 0);
   correction.set_epoch(record().epoch());
