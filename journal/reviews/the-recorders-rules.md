@@ -48,3 +48,5 @@ And a restart of an earlier process excused a guest's silence, which left the ru
 **No cluster has run with these changes.** The changes to the load are checked only by mypy: the write that a fault of the storage sends, the marks of pending answers and of old controllers, and the name of a zone's last rollout.
 The mixes `cells`, `upgrade`, `renames`, `legacy` and `links` have not run with the uneven traffic either, and no record is of a Baton that has pending changes.
 The two rules on a rollout's end have met only stories, and `no_write_is_confirmed_without_the_storage` has had no case. Whoever made these fixes also wrote their stories; nobody else has read them yet.
+
+One more exemption: `late_requests_are_refused` accepts a late pause or resume of a drain that may have been in that state already.

@@ -399,6 +399,19 @@ TEST_F(GuestWhoseRestartFailed, StaysOffIfItWasStoppedWhileItsHostCouldNotWrite)
               ElementsAre("store POWERED_OFF"));
 }
 
+// Expected to fail: the lost store and the controllers' lost disks had the only traces of the stop.
+TEST_F(GuestWhoseRestartFailed, StaysOffIfNoControllerHasKeptTheStop) {
+  GuestsHost host{"a"};
+  add_claims(host);
+  const std::string record = "id: 1 owner: 'a' first_epoch: 4 epoch: 8 ";
+  host.record_is(record + "start_failures { host: 'a' epoch: 8 }");
+  host.storage().hung = true;
+  host.record_is(record + "power: OFF");
+  recovering.files().insert(host.files().begin(), host.files().end());
+  const Transcript transcript = is_recovered();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(transcript, ElementsAre("store POWERED_OFF")), "store RECOVER");
+}
+
 TEST_F(GuestWhoseRestartFailed, BootsIfItRanAfterTheStopThatAControllerHasKept) {
   EXPECT_THAT(is_recovered("later_stop { lineages: 0 epoch: 4 stopped: true }"), ElementsAre("store RECOVER"));
 }

@@ -15,6 +15,7 @@ def main():
         assert c.conclude(*start).returncode == 1
         open(c.top + "/mended", "w").close()
         c.run("rollout", "done", "kernel", next(host for host, state in c.steps("kernel").items() if state == "FAILED"))
+        c.run("rollout", "resume", "kernel")
         if not CONTROL:
             c.run("fencing", "set", "--reserve", 5)
         return c.conclude(*start).returncode != 0
