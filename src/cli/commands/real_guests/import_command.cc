@@ -192,6 +192,8 @@ void repeat(Context& context, v1::CreateVmRequest request, const v1::Vm& vm, con
   if (context.flags.idempotency_key.empty() || arguments.dry_run)
     throw Error(Exit::kRefused, fmt::format("there is already a VM named {}; choose another with --name", vm.name()));
   libvirt::take_image_names(*request.mutable_spec()->mutable_qemu(), vm.spec().qemu());
+  // It had no bases until now.
+  qemu::mark_machine_type(*request.mutable_spec()->mutable_qemu());
   request.set_idempotency_key(context.flags.idempotency_key);
   // So that it makes nothing, should that VM be deleted meanwhile.
   request.set_etag("none");
