@@ -127,13 +127,15 @@ void set_vms(Context& context, const CLI::App& command, const SetArguments& argu
   std::ranges::stable_partition(order, [&](size_t i) { return etags[i] == "none"; });
   std::set<std::string> seen;
   std::vector<v1::Vm> vms;
+  // By their places in `vms`. Every change is stored before any is waited for.
+  std::vector<std::pair<size_t, v1::SetVmPolicyRequest>> pending;
   for (const size_t i : order) {
     if (!seen.insert(arguments.names[i]).second) continue;
     const auto call = [&](auto method, auto& change) {
       change.set_name(arguments.names[i]);
       change.set_etag(etags[i]);
       change.set_idempotency_key(fmt::format("{}-{}", context.idempotency_key(), i));
-      return context.client().call(method, change);
+      return context.client().call_until_stored(method, change);
     };
     try {
       vms.push_back(changes_spec ? call(&Stub::SetVmSpec, of_spec) : call(&Stub::SetVmPolicy, request));
@@ -143,7 +145,9 @@ void set_vms(Context& context, const CLI::App& command, const SetArguments& argu
                   fmt::format("changed {}, but stopped at {}: {}", counted(vms.size(), "VM"), arguments.names[i],
                               error.what()));
     }
+    if (!changes_spec && !vms.back().has_spec()) pending.emplace_back(vms.size() - 1, request);
   }
+  for (const auto& [place, repeat] : pending) vms[place] = context.client().call(&Stub::SetVmPolicy, repeat);
   std::string text;
   for (const v1::Vm& vm : vms) {
     text += changes_spec ? details(vm)

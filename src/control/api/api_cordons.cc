@@ -183,13 +183,13 @@ void lift_cordons(Parts& parts, const std::string& call, const Lift& lift, Reply
     *selected = *std::move(hosts);
     return plan_lift(parts, lift, *selected);
   };
-  const auto awaited = [&fleet = parts.context.fleet](const cluster::Receipt& receipt) {
-    return awaited_of_drains({receipt.names().begin(), receipt.names().end()}, fleet);
+  const auto awaited = [&fleet = parts.context.fleet, lift, selected](const cluster::Receipt& receipt) {
+    if (selected->empty()) *selected = hosts_of_repeated_call(lift, fleet);
+    return awaited_of_drains({receipt.names().begin(), receipt.names().end()}, fleet, *selected);
   };
   parts.calls.change(
       {lift.caller, call, lift.request}, std::move(reply), plan,
-      [&fleet = parts.context.fleet, lift, selected](const auto& lifted) {
-        if (selected->empty()) *selected = hosts_of_repeated_call(lift, fleet);
+      [&fleet = parts.context.fleet, selected](const auto& lifted) {
         v1::UncordonHostsResponse response = cordons_left_on(*selected, fleet);
         *response.mutable_lifted() = lifted;
         return response;

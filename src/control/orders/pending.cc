@@ -54,18 +54,17 @@ std::string awaited_to_tighten(const Vm& vm, const Fleet& fleet) {
   return is_unheard && may_hand_over(vm.record) ? for_its_hosts(vm, fleet) : "";
 }
 
-// Nothing records which drain a move that makes room was for.
-bool makes_room_in_vain(const v1::Migration& migration, const Fleet& fleet) {
-  const Vm* waiting = fleet.vm(migration.makes_room_for());
-  return waiting && !seeks_a_host(*waiting, fleet, /*if_paused=*/true);
-}
-
+// `is_meant` is given a migration's drain and its source. Nothing records which drain a move that makes room was for,
+// so for one of those it is given no drain, and the host of the VM that was to get the room.
 std::string awaited_of_dropped_migrations(const Fleet& fleet, auto is_meant) {
   for (const std::string& name : fleet.unfinished_migrations()) {
     const Migration& migration = *fleet.migration(name);
     const v1::Migration& stored = migration.stored();
-    const bool is_dropped = fleet.is_dropped_by_its_drain(stored) && is_meant(stored);
-    if (!is_dropped && !makes_room_in_vain(stored, fleet)) continue;
+    const Vm* waiting = fleet.vm(stored.makes_room_for());
+    const bool is_dropped = fleet.is_dropped_by_its_drain(stored) && is_meant(stored.drain(), stored.source());
+    const bool is_in_vain =
+        waiting && !seeks_a_host(*waiting, fleet, /*if_paused=*/true) && is_meant("", waiting->record.owner());
+    if (!is_dropped && !is_in_vain) continue;
     if (std::string awaited = awaited_to_stop(migration, fleet); !awaited.empty()) return awaited;
   }
   return "";
@@ -100,9 +99,15 @@ std::string awaited_of_policy(const Vm& vm, const Fleet& fleet) {
   return awaited_to_tighten(vm, fleet);
 }
 
-std::string awaited_of_drains(const Names& drains, const Fleet& fleet) {
-  if (std::ranges::none_of(drains, [&](const std::string& name) { return fleet.drain(name) != nullptr; })) return "";
-  return awaited_of_dropped_migrations(fleet, [&](const v1::Migration& each) { return drains.contains(each.drain()); });
+std::string awaited_of_drains(const Names& drains, const Fleet& fleet, const Names& undrained) {
+  Names hosts = undrained;
+  for (const std::string& name : drains) {
+    if (const Drain* drain = fleet.drain(name)) hosts.insert(drain->hosts.begin(), drain->hosts.end());
+  }
+  if (hosts.empty() && drains.empty()) return "";
+  return awaited_of_dropped_migrations(fleet, [&](const std::string& drain, const std::string& host) {
+    return drain.empty() ? hosts.contains(host) : drains.contains(drain) || undrained.contains(host);
+  });
 }
 
 std::string awaited_of_rollout(const std::string& name, const Fleet& fleet) {
@@ -115,7 +120,7 @@ std::string awaited_of_rollout(const std::string& name, const Fleet& fleet) {
   }
   // A step no longer names its drain once that is cancelled.
   return awaited_of_dropped_migrations(
-      fleet, [&](const v1::Migration& each) { return rollout->steps.contains(each.source()); });
+      fleet, [&](const std::string& /*drain*/, const std::string& host) { return rollout->steps.contains(host); });
 }
 
 std::string awaited_of_cordon(const std::string& name, const Fleet& fleet) {

@@ -16,7 +16,8 @@ std::string awaited_of_migration(const std::string& name, const Fleet& fleet);
 // For a withdrawn last resort, or a stricter budget.
 std::string awaited_of_policy(const Vm& vm, const Fleet& fleet);
 // For drains that are cancelled, or have had hosts taken out. Names of other things are passed over.
-std::string awaited_of_drains(const Names& drains, const Fleet& fleet);
+// `undrained` may have been taken out by an earlier call, of drains that this one does not name.
+std::string awaited_of_drains(const Names& drains, const Fleet& fleet, const Names& undrained = {});
 // For its cancel, which the planner passes on to its drains.
 std::string awaited_of_rollout(const std::string& name, const Fleet& fleet);
 
