@@ -29,7 +29,7 @@ The sanitizers and the fuzzers need three more builds.
 
 - **`scripts/test`** keeps what finds a broken change: lint, the C++ tests, the cluster tests, and the timed tests that check the promises under faults.
   **`scripts/test large`** has the rest, with every limit, workload and seed as it was. `test_stages.py` shows that no Python test falls between them.
-- **Workers follow from a test's needs.** A cluster test took 0.43 of a core on average. It is allowed 0.6, which gives 13 workers here: 16 left too little for a host that takes cores away.
+- **Workers follow from a test's needs.** A cluster test took 0.43 of a core on average. It is allowed 0.8, which gives 10 workers here. The first choice was 13. But the longest tests start first and compute the most, so the load then stood at over 40, and a test of an emulated guest took 87 s, where one of its waits allows 120.
 - **Steps no longer overlap.** Each of the large command's fills the machine, and three builds at once would not fit 2 GiB a core.
 - **clang-tidy checks what has changed** since its last full pass: each changed source, and one user of each changed header. It can miss a finding that a changed header causes in an old source, which the large command then shows.
 - **A passed test's files go at once.** They had filled 12 GiB of `/dev/shm`.

@@ -20,7 +20,8 @@ def move(guest):
 
     def tally():
         found = guest.cluster.json("migration", "show", name)["tally"]
-        return found if int(found.get("pause_us", 0)) else None
+        # The destination's figure for the pause can come first, beside the source's last report of its progress.
+        return found if int(found.get("pause_us", 0)) and int(found.get("predicted_pause_us", 0)) else None
 
     return {field: int(value) for field, value in eventually(tally, "the source's tally").items()}
 
