@@ -30,8 +30,25 @@ A test that fails even once is a bug, so each full run of `.ci/run` is listed he
 The runs above were of one command on 32 cores. It has [since been split](tests-on-eight-cores.md). The question for each run of `scripts/test large`
 is whether the timed tests, the models, clang-tidy, the sanitizers and the fuzzers pass on that commit. They take hours on 8 cores, so they get one machine of 32.
 
-| Commit | Command | Machine | Failed | Cause |
+| Commit | Stages | Machine | Failed | Cause |
 | --- | --- | --- | --- | --- |
+| a373c920 | `asan`, `tidy`, `timed`, `alone`, `models` | 32 cores | Eight tests of records and claims | New fields that the tests had yet to account for, and a new assertion that was too strong |
+| | | | `Evidence.AnOutletIsUsedAgain…` | The product: a reading went stale while a cut was in doubt |
+| | | | `Simulator.RolloutsKeepLimits…`, and the mutant that shares its seed | The product: a host that awaited a retry gave no reason |
+| | | | `SlowDestination.ItsLinkIsLeft…` | The product, by its seed: a link whose chunks came over a heartbeat apart was measured as idle |
+| | | | Three scripts that call `iptables` | The machine lacked a link to it |
+| | | | `bases-and-uefi-overrun-a-pause` could not tell | The product: a record of bases needed a storage that can rename |
+| | | | `backup-freezes-a-large-store` did not show | The longest write took 2.1 s there, and it needs 3. It is now a race |
+| | | | Both of `test_capacities_that_are_wrong…`, with pauses of 306 and 319 ms | **Not traced, and open.** 2% of their cores were stolen, and four new scripts loaded other lanes with thousands of guests or calls. Those now run alone. It passed three times by itself, and in the next run |
+| aa0fe933 | `system`, with 11 workers, in 47 min | 8 cores, shared with builds, at a load of 40 to 65 | 44 scripts of fixed bugs, and three tests of the layout | The lists of open bugs were out of date, and a folder had too many files |
+| | | | The expected failure of `test_disk_faults.py` passed | It had just been made strict. Its trigger is not sure, so it is a race again |
+| | | | `test_dead_destination.py` | The test, which was new: its fault ended after 5 s |
+| | | | `test_memory_that_the_guest_has_freed…` | Its guest took over 120 s to fill its memory. That costs 0.4.0 the same processor time |
+| | | | `raised-reserve-refuses-a-rollouts-command` | It relied on `rollout done` to end a halt |
+| | | | `grant-waits-behind-an-earlier-window` could not tell | That run had not built the simulator's tests |
+| 9a30e660 | `asan`, `tsan`, `fuzz` | 32 cores | `Evidence.AnOutletIsUsedAgain…`, `SlowDestination.ItsLinkIsLeft…` | As above; their fixes came later |
+| 0de8845e | `asan`, `timed`, `models`, `tidy` | 32 cores | None | |
+| 73e36673 | `system`, with 13 workers | 8 cores | `test_memory_that_the_guest_has_freed…`, with 226 MiB sent | The test, by reading: it took the source's last report of progress for its tally. The first guess, compression, was wrong, since that figure is from before it |
 
 ## Failures outside full runs
 

@@ -1,6 +1,6 @@
 # The tests that have changed since 0.4.0
 
-An independent review compared the tests of f994be54 with those of 7f6ed569. It read the changes and listed the tests of both commits. It ran none.
+An independent review compared the tests of f9bfd8f4 with those of 7f6ed569. It read the changes and listed the tests of both commits. It ran none.
 
 No test's limit, workload or seed was loosened. Two things had to be put right, and both were, as it advised.
 
