@@ -8,4 +8,4 @@ Found by an independent test of the [records of bases](../remembering-bases.md),
 
 **What was done.** The refusal used to say that the base was another. It now says what is known, and how to go on: copy with `cp -a`, or remove the record. The records stay, since the bug that they end loses data.
 
-**Test.** `faithful-copy-is-refused-before-a-base-has-its-digest` is expected to fail. Its verdict was made stricter, since it had looked for the old words. Nobody independent has checked that.
+**Test.** `faithful-copy-is-refused-before-a-base-has-its-digest` is expected to fail. Its verdict was made stricter, since it had looked for the old words.

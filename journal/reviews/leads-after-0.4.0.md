@@ -12,6 +12,7 @@ Tokens under lag, workers that are not root, Redfish, replacing both authorities
 ## Seen once
 
 - Ctrl+] in a console waits the whole `--timeout` while no controller answers. SIGTERM leaves the terminal in raw mode.
+- `migration show` briefly gives a completed migration the bytes of its source's last report, and does not say so.
 - A rollout that ends `incomplete` raises no alert.
 - A rename just after a move briefly logs `claim_refused`, and suggests fencing a live host.
 

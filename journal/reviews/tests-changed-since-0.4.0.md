@@ -58,6 +58,11 @@ One exemption is not on that page: `late_requests_are_refused` accepts a late pa
 
 ## Changed after this review
 
-Nobody independent has read these.
+A second independent review read these, and accepted each.
 
-- `raised-reserve-refuses-a-rollouts-command` relied on `rollout done` to end a halt. It now resumes the rollout as well, before its trigger.
+| Test | Why it changed | As strict? |
+| --- | --- | --- |
+| `raised-reserve-refuses-a-rollouts-command` | `rollout done` no longer ends a halt, so it resumes the rollout before its trigger | Yes |
+| `test_sending_less.py` | It took a report of progress for the source's tally | Yes. A report from within the pause still passes for it, and lacks the last bytes |
+| `faithful-copy-is-refused-before-a-base-has-its-digest` | It looked for a message that has changed | Stricter |
+| `test_a_repeat_advises_removing_nothing…` | It compared the storage's mark, which a running guest raises | Yes, for every other file |
