@@ -7,3 +7,5 @@
 **Fix.** A controller remembers since which revision a record has changed only by such reports, and takes any etag from then on. The call waits for a report that is still to come. Etags keep their form, so controllers of both versions take each other's.
 
 **Test.** `RestartedAgentTest.ARestart…`. The console's test asks once again.
+
+**Still open.** The refusal showed once more, just after the controller had restarted too. That has not been traced. `test_console.py` then ends as an expected failure.

@@ -66,3 +66,5 @@ A second independent review read these, and accepted each.
 | `test_sending_less.py` | It took a report of progress for the source's tally | Yes. A report from within the pause still passes for it, and lacks the last bytes |
 | `faithful-copy-is-refused-before-a-base-has-its-digest` | It looked for a message that has changed | Stricter |
 | `test_a_repeat_advises_removing_nothing…` | It compared the storage's mark, which a running guest raises | Yes, for every other file |
+
+After both, `test_console.py` met its refusal of `vm restart` again. It repeats the command as in 0.4.0, and then ends as an expected failure. Nobody independent has read that.

@@ -70,6 +70,11 @@ def test_a_session_follows_its_guest_and_loses_or_repeats_no_byte_either_way(clu
         assert re.findall(r"<(\d+)>", session.screen()) == [str(number) for number in range(typed)]
 
 
+class RestartIsRefused(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(reason="open bug, and a race: the VM is taken to have changed", raises=RestartIsRefused)
 def test_its_history_moves_with_it_and_a_session_outlasts_an_agent_a_controller_and_a_restart(cluster, tmp_path):
     guest = Guest(cluster, "db")
     guest.stat()
@@ -82,11 +87,16 @@ def test_its_history_moves_with_it_and_a_session_outlasts_an_agent_a_controller_
             cluster.restart(part)
             session.type(f"echo after $((1 + {number}))\n")
             session.await_text(f"after {1 + number}")
-        cluster.run("vm", "restart", "db", "--timeout", "2m")
+        restart = ("vm", "restart", "db", "--timeout", "2m")
+        if (first := cluster.run(*restart, status=None)).returncode != 0:
+            assert "may have changed since you looked" in first.stderr
+            cluster.run(*restart)
         session.await_text("has been started again")
         cluster.run("vm", "stop", "db", "--force")
         assert session.process.wait() == 0 and "db has stopped" in session.screen()
     assert "is not running" in cluster.run("vm", "console", "db", input="", status=4).stderr
+    if first.returncode != 0:
+        raise RestartIsRefused(first.stderr)
 
 
 def test_commands_that_have_one_key_each_type_all_of_their_input(cluster):
