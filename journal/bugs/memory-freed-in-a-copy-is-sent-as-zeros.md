@@ -12,3 +12,5 @@ A bitmap from the process would spare it the reading, but agents and processes o
 The destination still holds the huge pages that it had allocated ahead for that memory.
 
 **Tests.** `Pages.ThatQemuDiscardsBeforeTheyWereSent…`, and `memory-freed-in-a-copy-is-sent-as-zeros`.
+
+**Still open.** The script passed twice, and then showed the bug on a loaded machine: 467 MiB sent, for 81 held. That is the freed memory twice, so the first round had probably taken it, which the fix does not cover. This has not been traced.
