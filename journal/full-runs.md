@@ -48,7 +48,7 @@ is whether the timed tests, the models, clang-tidy, the sanitizers and the fuzze
 | | | | `grant-waits-behind-an-earlier-window` could not tell | That run had not built the simulator's tests |
 | 9a30e660 | `asan`, `tsan`, `fuzz` | 32 cores | `Evidence.AnOutletIsUsedAgain…`, `SlowDestination.ItsLinkIsLeft…` | As above; their fixes came later |
 | 0de8845e | `asan`, `timed`, `models`, `tidy` | 32 cores | None | |
-| 73e36673 | `system`, with 13 workers | 8 cores | `test_memory_that_the_guest_has_freed…`, with 226 MiB sent | The test, by reading: it took the source's last report of progress for its tally. The first guess, compression, was wrong, since that figure is from before it |
+| 73e36673 | `system`, with 13 workers, in 30 min | 8 cores | `test_memory_that_the_guest_has_freed…`, with 226 MiB sent | The test, by reading: it took the source's last report of progress for its tally. The first guess, compression, was wrong, since that figure is from before it |
 | | | | `test_its_history_moves_with_it…`: `vm restart` was refused | **Not traced, and open.** The fix for an agent's report does not end it when the controller has restarted too. The test now ends as an expected failure when that happens |
 | | | | `memory-freed-in-a-copy-is-sent-as-zeros` | **Not traced, and open.** Its fix had held twice. It is now expected to fail, as a race |
 | 2cc260d5 | `tidy-new`, `faults`, and every stage of the large command, in five calls | 32 cores | `short-stall-leaves-the-control-plane-overloaded` did not show | It had shown twice there, beside other tests. It is now a race |
